@@ -106,3 +106,11 @@ func (c *Client) FinishImport(
 ) (*cellindexv1.FinishImportResponse, error) {
 	return c.getBulkCaller().FinishImport(ctx, request)
 }
+
+// RecordHandover precedes the demotion of a bucket whose locations another bucket will own, so that no recovery
+// makes it an owner again. Package replication calls it.
+func (c *Client) RecordHandover(
+	ctx context.Context, request *cellindexv1.RecordHandoverRequest,
+) (*cellindexv1.RecordHandoverResponse, error) {
+	return c.getBulkCaller().RecordHandover(ctx, request)
+}

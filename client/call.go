@@ -88,7 +88,9 @@ func (c *Client) runCall(ctx context.Context, started *call) (*cellindexv1.Respo
 		started.cancel()
 		<-done
 	}
-	started.trace.reportEnd(started, c.now())
+	if started.trace != nil {
+		started.trace.reportEnd(started, c.now())
+	}
 	if started.expired {
 		return nil, &contextError{started.failure, cmp.Or(ctx.Err(), context.DeadlineExceeded)}
 	}

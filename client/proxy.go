@@ -11,7 +11,7 @@ import (
 const (
 	// minProxyTimeout makes a call that waits for a proxy due at each tick, so a ping has about tickInterval.
 	minProxyTimeout = tickInterval / 2
-	// A lower latencyToProxyTimeoutRatio slows a cell that is short of CPU. See journal/lost-proxy-delay.md.
+	// A lower latencyToProxyTimeoutRatio slows a cell that is short of CPU. See journal/bugs/lost-proxy-delay.md.
 	latencyToProxyTimeoutRatio = 2
 )
 

@@ -114,9 +114,9 @@ type fakeNode struct {
 	losesForwardedReplies bool
 	// resumeSignal, unless it is nil, keeps the node from reading its streams until it is closed.
 	resumeSignal chan struct{}
-	// hot and proxyAddress are the values of Reply.hot and Reply.proxy_address.
-	hot          bool
-	proxyAddress string
+	// These are the values of Reply.hot, Reply.saturated and Reply.proxy_address.
+	hot, saturated bool
+	proxyAddress   string
 	// staleCounter, if not 0, makes the node a deposed leader that is unaware of it.
 	staleCounter int
 	// replyDelay postpones the replies to calls, but not those to pings.
@@ -305,6 +305,7 @@ func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
 			recipient = n.region.findNode(cmp.Or(n.state.LeaderAddress, n.address))
 		}
 		reply := &callpb.Reply{Id: received.Id, Cell: received.Cell, Hot: recipient.hot, ProxyAddress: n.proxyAddress}
+		reply.Saturated = recipient.saturated
 		recipient.handleCall(received, reply)
 		if reply.Replica != nil && recipient != n {
 			reply.Replica = reply.Replica.CloneVT()

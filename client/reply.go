@@ -48,11 +48,12 @@ func (s *session) handleAttemptReplyLocked(reply *callpb.Reply) {
 	}
 	c.trace.recordReply(reply)
 	sent, isResult := c.deliveries[deliveryIndex], isFinal(reply.Error)
-	if c.request.GetReadChanges().GetWaitMs() == 0 {
+	if !c.request.IsLongPoll() {
 		s.client.latency.add(s.now - sent.sendTime)
 	}
 	if !reply.ProxyFailed {
 		sent.member.load.recordReply(reply, s.now)
+		sent.member.checks.recordSaturation(reply, s.now)
 	}
 	s.updateProxyLocked(sent, reply)
 	s.checkBacklogLocked(sent, reply)
@@ -174,14 +175,17 @@ func (s *session) retryLocked(c *call, reply *callpb.Reply) bool {
 // redirect that is older than one which the call has followed.
 func (s *session) redirectLocked(c *call, redirect *cellindexv1.Redirect) {
 	s.client.counters.redirects.Add(1)
+	// Rising epochs cannot form a loop. With a backoff, a key that has moved often would exceed every deadline.
+	isNewerOwner := false
 	if cell := CellID(redirect.GetCell()); cell != routing.ControlCell && redirect.Epoch >= c.redirectEpoch {
+		isNewerOwner = redirect.Epoch > c.redirectEpoch
 		c.cell, c.redirectEpoch, c.handoffProof = cell, redirect.Epoch, redirect.Proof
 	} else {
 		c.cell = s.client.routes.findAlternative(c.position, c.chosenCell, s.cell).cell
 		c.chosenCell = c.cell
 		s.client.maps.requestPoll()
 	}
-	if c.attemptCount >= immediateAttempts {
+	if c.attemptCount >= immediateAttempts && !isNewerOwner {
 		c.retryTime = s.now + computeBackoff(c.attemptCount)
 	}
 	s.releaseLocked(c)

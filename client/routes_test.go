@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
@@ -21,6 +22,29 @@ func TestClient_FollowsRedirectOnceAndForwardsProof(t *testing.T) {
 		attempts := region.takeAttempts()
 		require.Len(t, attempts, 3)
 		require.Equal(t, []byte("proof"), attempts[1].HandoffProof)
+		require.Equal(t, CellID(2), c.Locate(account, testBucket))
+	})
+}
+
+func TestClient_FollowsLongChainOfRedirects(t *testing.T) {
+	const lastEpoch = 200
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		span, epoch := region.getSpan(account), uint64(routing.InitialEpoch)
+		region.updateState(func() {
+			// The bucket alternates between the cells 1 and 2, one move ahead of the call.
+			region.refuse = func(*callpb.Call) *cellindexv1.Error {
+				if epoch == lastEpoch {
+					return nil
+				}
+				epoch++
+				failure := cellindexv1.NewError(cellindexv1.Error_WRONG_CELL, "not the owner")
+				failure.Redirect = &cellindexv1.Redirect{Span: span.Proto(), Cell: uint32(2 - epoch%2), Epoch: epoch}
+				region.moved[span.First] = failure.Redirect
+				return failure
+			}
+		})
+		requirePut(t, c, account, 2)
 		require.Equal(t, CellID(2), c.Locate(account, testBucket))
 	})
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // This file keeps mutations in the session while the link to the leader is full. In a stream or a socket,
-// a call cannot expire, be overtaken by a read, or yield to another account. See journal/saturated-link-collapse.md.
+// a call cannot expire, be overtaken by a read, or yield to another account.
+// See journal/bugs/saturated-link-collapse.md.
 
 const (
 	// markerIDFlag marks the Call.id of a marker, whose other bits are its number.

@@ -63,6 +63,15 @@ type checkLink struct {
 	roundTrip time.Duration
 	// After a useless answer, the member gets no check until retryTime.
 	retryTime time.Duration
+	// saturationEndTime is when the member's report that it is saturated expires.
+	saturationEndTime time.Duration
+}
+
+func (l *checkLink) recordSaturation(reply *callpb.Reply, now time.Duration) {
+	l.saturationEndTime = 0
+	if reply.Saturated {
+		l.saturationEndTime = now + hotReportLifetime
+	}
 }
 
 func (l *checkLink) getWaitDuration(now time.Duration) time.Duration {
@@ -112,17 +121,23 @@ func (t *termChecks) getDueTime() time.Duration {
 func (s *session) requestCheckLocked(c *call) bool {
 	route := s.search.leader
 	if !c.isObjectRead || c.attemptCount > 1 || c.deliveryCount > 0 || route.state.Forwarded ||
-		route.member.load.isHot(s.now) || s.isBusyLocked() {
+		route.member.load.isHot(s.now) || s.isSaturatedLocked(route.member) || s.isBusyLocked() {
 		return false
 	}
-	if len(s.chooseCheckersLocked()) < s.checks.voterCount/2 {
+	checkers := s.chooseCheckersLocked()
+	if len(checkers) < s.checks.voterCount/2 {
 		s.search.refreshMembers(s.now)
+		return false
+	}
+	if slices.ContainsFunc(checkers, s.isSaturatedLocked) {
 		return false
 	}
 	s.checks.requestedRound = max(s.checks.requestedRound, c.firstCheckRound)
 	s.sendDueCheckLocked()
 	return true
 }
+
+func (s *session) isSaturatedLocked(m *member) bool { return s.now < m.checks.saturationEndTime }
 
 // mayCheckLocked reports whether m is likely to confirm a read before that would be hedged.
 func (s *session) mayCheckLocked(m *member) bool {
@@ -182,6 +197,7 @@ func (s *session) handleCheckAnswerLocked(stream *transport.Stream, reply *callp
 	}
 	isSlow := min(m.checks.getWaitDuration(s.now), m.checks.roundTrip) > s.client.hedges.getDelay()
 	m.checks.recordAnswer(round, reply.Voter, s.now)
+	m.checks.recordSaturation(reply, s.now)
 	if reply.Voter == nil || isSlow {
 		s.excludeCheckerLocked(m)
 	}

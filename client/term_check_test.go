@@ -168,6 +168,32 @@ func TestTermCheck_LeaderConfirmsReadsWhileNoOtherVoterAnswers(t *testing.T) {
 	})
 }
 
+func TestTermCheck_SparseClientSendsNoneWhileTheLeaderOrTheCheckerIsSaturated(t *testing.T) {
+	for name, nodeIndexes := range map[string][]int{"leader": {0}, "checker": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+				c, account, nodes := connectAndCheck(t, region)
+				countChecks := func(isSaturated bool, readCount int) int {
+					region.updateState(func() {
+						for _, index := range nodeIndexes {
+							nodes[index].saturated = isSaturated
+						}
+					})
+					for range readCount {
+						requireGet(t, c, account, 1)
+						time.Sleep(hotReportLifetime / 5)
+					}
+					counts := takeCheckCounts(region)
+					return counts[1] + counts[2]
+				}
+				require.Equal(t, 1, countChecks(true, 5), "only the first read precedes the report")
+				countChecks(false, 1)
+				require.Equal(t, 5, countChecks(false, 5))
+			})
+		})
+	}
+}
+
 func TestTermCheck_OnlyCallsBeyondTheRoundTripMakeASessionBusy(t *testing.T) {
 	const readCount = 2 * hotCallCount
 	for roundTrip, expectedCount := range map[time.Duration]int{testRoundTrip: readCount, 0: hotCallCount} {

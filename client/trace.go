@@ -36,7 +36,7 @@ func (t *callTrace) recordReply(reply *callpb.Reply) {
 }
 
 func (t *callTrace) reportEnd(c *call, now time.Duration) {
-	if t == nil || t.Observe == nil {
+	if t.Observe == nil {
 		return
 	}
 	t.timing.Cell, t.timing.AttemptCount, t.timing.Total = c.cell, c.attemptCount, now-c.startTime

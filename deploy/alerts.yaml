@@ -1,4 +1,4 @@
-# Prometheus alert rules for the jobs of prometheus.yaml. docs/runbook.md says what to do about each alert.
+# Prometheus alert rules for the jobs of prometheus.yaml. docs/operating/runbook.md says what to do about each alert.
 groups:
   # These follow the problems of "cellindex status". The label "subject" names the cell, node, rack, zone, account or host.
   - name: cellindex-region

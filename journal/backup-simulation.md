@@ -45,4 +45,4 @@ nodes; `test/backup` does.
 
 `TestBucketRestoresAreExactAcrossRecoveriesAndLaggingMoves` adds `cell recover` and a store that refuses one cell's
 uploads for minutes. Both lose states, which the tenants above take for a bug, so it has one actor that records each
-state that the bucket has shown. It found [restore-during-dispute](restore-during-dispute.md).
+state that the bucket has shown. It found [restore-during-dispute](bugs/restore-during-dispute.md).

@@ -1,7 +1,7 @@
 # Measuring the capacity requirements
 
 **Problem.** [The background budget](background-budget.md) left several required results without a measurement: data beyond memory on real
-nodes, a region of 8,192 cells, and a zone's loss. The figures are in docs/capacity.md and docs/performance.md. This entry has the methods,
+nodes, a region of 8,192 cells, and a zone's loss. The figures are in [earlier-figures](earlier-figures.md). This entry has the methods,
 the runs that those omit, and the causes that the logs suggest. **No production code changed:** no candidate below could be timed.
 
 ## Data beyond memory

@@ -20,7 +20,7 @@ now reports only the worst fault; before, it reported a silent leader as backlog
 | One state in the transport for both sides | They need different evidence. A client repeats a call after 10 ms of a proxy's silence, while a proxy must tolerate a replica that only lacks CPU, and asks the kernel |
 | One way to forward | `forward` lets the follower resolve its leader and report on it, which works for an address that is in no map. `forward_address` does neither. Clients of 6d4c551 send both, so the nodes would have kept both |
 | Fewer durations | Most of the rest pace retries, polls and redials, and say nothing about health |
-| A full link as a state | It belongs to a session's [send window](saturated-link-collapse.md), and to the probe that compares two routes |
+| A full link as a state | It belongs to a session's [send window](bugs/saturated-link-collapse.md), and to the probe that compares two routes |
 
 ## The client's timer
 

@@ -44,7 +44,7 @@ wrong: `getrusage` in a child includes the parent's memory at the fork. `VmHWM` 
 On one core, a new leader lost its leadership during its first round in 3 of 4 cold starts, presumably to its 1,000 TLS
 handshakes. The next leader kept it each time. No data call depends on this.
 
-The presumed cause was wrong. [control-leader-cold-start](control-leader-cold-start.md) has the cause and the fix.
+The presumed cause was wrong. [control-leader-cold-start](bugs/control-leader-cold-start.md) has the cause and the fix.
 
 ## Copy limits
 

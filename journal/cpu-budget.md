@@ -49,7 +49,7 @@ The budgets are an allocation of the targets, and no measurement.
 
 ## The benchmarks
 
-[The manual](../docs/scenarios.md#independent-clients) has the commands. They were checked only for function, on a machine
+[The manual](../docs/contributing/scenarios.md#independent-clients) has the commands. They were checked only for function, on a machine
 with a load average of 600 to 2,000, so this entry has no result of theirs.
 
 | Question | Options | Choice |

@@ -174,7 +174,7 @@ there are fifteen.
 One queue remains behind admission (J31). A leader evaluates writes in a task of the replica, for which up to 4,096 per account
 can wait without expiry. Their whole delay counts towards a hot replica. With 80% writes and an eighth of a core per node,
 slow PUTs spent 0.2 to 0.6 s in admission and 1.0 to 1.3 s after it. Holding admission while that queue is long would also
-hold reads during a slow log sync, and was not built. [write-queue-expiry](write-queue-expiry.md) later added the expiry.
+hold reads during a slow log sync, and was not built. [write-queue-expiry](bugs/write-queue-expiry.md) later added the expiry.
 
 ## The median on `quarter`
 

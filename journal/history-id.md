@@ -1,6 +1,6 @@
 # A deadline names its history
 
-**Case:** `repeated-recovery-wrong-clock`. It replaces the [resume clock](resume-clock.md).
+**Case:** `repeated-recovery-wrong-clock`. It replaces the [resume clock](bugs/resume-clock.md).
 
 **Problem.** A second recovery from an early state, with a wrong wall clock, made span time go back. A write whose deadline had passed in the lost
 incarnation then committed. The resume clock narrowed this to recoveries that no surviving node had run through, and its journal proves that no jump

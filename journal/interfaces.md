@@ -4,7 +4,7 @@
 
 **Problem.** The standard workload uses four calls, small records and the Go client. A slow path elsewhere would go unnoticed.
 `test/interfaces` therefore times all 23 methods through each interface. The docs have the
-[method](../docs/scenarios.md#interfaces) and the [figures](../docs/performance.md).
+[method](../docs/contributing/scenarios.md#interfaces) and the [figures](../docs/reference/performance.md).
 
 The first version of that benchmark measured latency with one caller, and listed the gaps that its shapes were written to find. The
 two worst gaps were outside it. Both appeared only when a shape copied what a real tool does: delete by version ID, and acknowledge

@@ -2,7 +2,7 @@
 
 **Case:** `reused-location`, and two defects that a reading of 6d4c551 found.
 
-**Problem.** The manual contradicted itself. The guarantees forbade offering an acknowledged location again, while [a proof](location-evidence.md) relied on a data plane
+**Problem.** The manual contradicted itself. The guarantees forbade offering an acknowledged location again, while [a proof](bugs/location-evidence.md) relied on a data plane
 that writes new bytes to a freed location. With such reuse an ordinary recovery frees live bytes: the survivor lacks an acknowledgement, and delivers the record again.
 Delivery is at least once, so an unconditional free is never safe. The gateway also deleted a label after a successful write, so nothing freed the bytes of a write that a
 recovery lost.

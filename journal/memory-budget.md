@@ -52,7 +52,7 @@ The run with 640 MiB (J23) was repeated after that change: three nodes with one 
 for 13 minutes. Two nodes reached 612 and 623 MiB after four minutes, and never exceeded 624. The third stayed near 624 MiB until the ninth minute. Its Go heap then
 grew by 30 MiB within 90 s, and it stayed at 653 MiB, 2% above the budget. Its C heap had the same size after 5, 10 and 13 minutes. So nothing grew
 steadily. The machine's load average reached 120 on 32 cores, and 0.1% of the calls timed out. The limit's headroom has since
-[changed](move-backlog-memory.md#second-attempt), and the block cache now [gives way](move-backlog-memory.md#third-attempt) to a heap that exceeds its share.
+[changed](bugs/move-backlog-memory.md#second-attempt), and the block cache now [gives way](bugs/move-backlog-memory.md#third-attempt) to a heap that exceeds its share.
 
 With both changes the run was repeated once more, at a load average of 25 to 60. The nodes peaked at 590, 616 and 619 MiB in the fifth minute, and not higher in the
 other eight. No call failed.

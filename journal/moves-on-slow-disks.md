@@ -21,7 +21,7 @@ With these changes, 3 of 180 runs with that seed failed, at a load average of 80
 and the known issue `move-on-slow-disks` has its own expected failure in `internal/cell/move`.
 
 **What remains.** In all three runs, the disks slowed down within 30 ms of the handoff. A write then takes a commit for its redirect, one for the refusal that
-gives its client the destination's time, and its own. That refusal now needs no commit, unless the write meets the activation: see [slow-network](slow-network.md#rare-failures-of-the-test).
+gives its client the destination's time, and its own. That refusal now needs no commit, unless the write meets the activation: see [slow-network](bugs/slow-network.md#rare-failures-of-the-test).
 It was first rejected, because a retry after a failover no longer gets its retained result at the first attempt. The second one gets it, and the commit deadline cannot change in between.
 
 **The activation.** A write that met the activation still took a commit for its refusal: 5.0 s in the simulated test, against 4.0 s without a clock.

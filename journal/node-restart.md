@@ -152,7 +152,7 @@ its send lag. Stores that exceed memory, a load near capacity and the loss of un
 
 ### More data and more load
 
-A later developer repeated that with 36 million objects and budgets of 256 MiB, so each node had two to four times its budget in tables. [Performance](../docs/performance.md#restart-under-load)
+A later developer repeated that with 36 million objects and budgets of 256 MiB, so each node had two to four times its budget in tables. [earlier-figures](earlier-figures.md#restart-under-load)
 has the method and the results. The 12 running nodes shared 12 cores with other work. With warm caches and unlimited disks, a closed loop had reached 80,000 calls/s on 8 cores.
 The cells of two nodes received about 56 MB of large records each while the third rack was down. A log that outgrew its retention of 64 MiB was truncated, so a few were short
 in each run. The page cache was not limited, and the disk limit again omitted writeback.

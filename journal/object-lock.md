@@ -55,3 +55,27 @@ builds, and the runs of one commit differ by up to a factor of two, so they show
 | PUT with garbage | 8.21, 8.37, 11.28 | 7.70, 8.94, 11.41 | 4, unchanged | 803 to 840 in both |
 
 No stored record of such a bucket changes. The 39 tests of Object Lock in ceph/s3-tests (5b39871) pass through the gateway.
+
+A repetition on an idle 32-core VM also covered the front-end features. Each value is the median of five repetitions of 65,536 calls, in three alternating runs.
+The three changes ran at the same time, on four cores each.
+
+| Change | Call | Before, µs | After, µs | Ratio of the medians |
+|---|---|---|---|---|
+| Object Lock, caf3836c | GET | 1.32, 1.92, 1.31 | 1.52, 1.37, 1.64 | 1.15 |
+| | Overwrite | 5.17, 6.04, 5.18 | 5.25, 5.62, 5.85 | 1.08 |
+| | PUT with garbage | 6.57, 9.08, 7.63 | 6.59, 7.87, 7.89 | 1.03 |
+| Bucket documents and attributes, 176d7328 | GET | 1.28, 1.73, 1.32 | 1.33, 1.46, 1.72 | 1.10 |
+| | Overwrite | 3.33, 3.96, 3.40 | 3.44, 3.54, 3.52 | 1.04 |
+| | PUT with garbage | 5.03, 5.55, 5.19 | 4.74, 4.84, 5.40 | 0.93 |
+| Usage per storage class, 999ab6e1 against dfe788a0 | GET | 1.39, 1.71, 1.40 | 1.22, 1.49, 1.55 | 1.06 |
+| | Overwrite | 3.49, 4.59, 3.16 | 3.64, 3.48, 4.04 | 1.04 |
+| | PUT with garbage | 5.07, 5.81, 4.69 | 4.51, 5.21, 5.64 | 1.03 |
+
+No median after a change exceeds the range before it, and every call still makes 4 allocations. But eight of nine medians are higher, so a cost of up to 0.2 µs per GET and
+0.4 µs per PUT is not excluded. **176d7328 has one certain cost:** a GET allocates 581 bytes instead of 549.
+
+## Holds against expiry
+
+The race of `verify` and the simulation also removes versions as a lifecycle worker does: below a delete marker, in a batch, with `if_noncurrent`, the write ID and the tags as
+conditions. It bypasses governance, which the gateway's worker does not, so that only the raced lock protects the version. 24 seeds with a clock a year off passed.
+Seed 12 first showed a bug of the test: it waited for a cell that a fault had removed. It now takes the first cell that exists.

@@ -1,6 +1,6 @@
 # Earlier measurements on one machine
 
-These figures are of 4b33124, or of the release before it where stated. [Capacity](../docs/capacity.md) uses several. They ran on
+These figures are of 4b33124, or of the release before it where stated. They ran on
 loopback on one 32-core virtual machine with one shared disk, and † marks a machine that had other load.
 
 One repetition of `ImportUnderLoad` at 744df17 gave no p99. With 2 cores per node and a load average of 30 to 44, the export and

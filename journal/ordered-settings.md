@@ -1,8 +1,8 @@
 # The control cell orders the backup and garbage settings
 
-**Cases:** `unknown-backup`, `provisional-during-upgrade`. It replaces [retention-merge](retention-merge.md),
-[backup-replaced-in-partition](backup-replaced-in-partition.md), [unknown-backup](unknown-backup.md),
-[missed-backup-replacement](missed-backup-replacement.md) and [provisional-backup](provisional-backup.md).
+**Cases:** `unknown-backup`, `provisional-during-upgrade`. It replaces [retention-merge](bugs/retention-merge.md),
+[backup-replaced-in-partition](bugs/backup-replaced-in-partition.md), [unknown-backup](bugs/unknown-backup.md),
+[missed-backup-replacement](bugs/missed-backup-replacement.md) and [provisional-backup](bugs/provisional-backup.md).
 
 **Problem.** Any node could change the settings, so both sides of a partition could start a backup. Each fix added a mechanism: a revision per
 setting, a list of replaced backups, successor chains in the stores, a search of the store before each release, and provisional backups. One case

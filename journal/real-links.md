@@ -84,3 +84,12 @@ send lag of 34 to 83 ms. No answer was wrong, and no history had a violation.
   partition of the hottest bucket, while the paused cell-007 had the second. The errors that were kept name cell-007. So these are very probably the lost cell's own keys,
   but the run cannot show it. The benchmark must attribute calls by key first. The other 7 failures are unexplained.
 - Proxies carried 22% of the calls of the second load, and followers answered 26%.
+
+## Preparing `peak`
+
+- **Attribution.** A call now counts for the owner of its key in the newest routing map of the generator's clients. The route of the calling client was rejected: a stale one
+  would excuse the failure of a healthy cell's key. On 27 local nodes, a bucket was split during a load and the cell of one partition paused: 1,037 calls failed, none of another cell.
+- **The preload of a large bucket.** One generator imported 183,000 objects/s into one cell on a busy machine, which makes 90 minutes for a billion. All generators now fill the
+  partitions of a bucket that the first one has split.
+- **The splits** took about 2 s each, one after another, and [exposed a bug](bugs/redirect-chain.md). By bisection, 63 splits and the import of 4 million objects took 23 s together.
+- **Their destinations** were the smallest cells. With 64 partitions of 1.4 GB on 96 nodes, chance would put six on some disk of 8 GiB, so they are now chosen by their nodes.

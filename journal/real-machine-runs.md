@@ -1,6 +1,6 @@
 # Runs on real machines after the request path's redesign
 
-[Performance](../docs/performance.md) has the current figures. These are the earlier and the failed runs.
+[Performance](../docs/reference/performance.md) has the current figures. These are the earlier and the failed runs.
 
 ## `quarter`, alternating with 4b33124, 20 s each
 

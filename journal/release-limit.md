@@ -11,7 +11,7 @@ witnesses of those marks; and the fork times of later incarnations. Each fix had
 could be absent in a way that looked like safety. Eight of the 14 known wrong answers concerned freed locations.
 
 The cause was one assumption: a cell releases garbage without asking anyone
-([rollback-without-control-record.md](rollback-without-control-record.md)). Whatever it had released then had to be
+([rollback-without-control-record.md](bugs/rollback-without-control-record.md)). Whatever it had released then had to be
 reconstructed after its loss.
 
 ## Decision
@@ -85,5 +85,5 @@ All were found by reading, after the first version had passed the simulation.
 - **"A verified recovery keeps the lineage of every span."** A span that the recovery serves empty has lost its buckets'
   own records of their deliveries. The proof lists the spans that the survivor owned.
 - **"Only a recovery sets a resume time."** An activation also set one for a span whose moves had stalled for 2 minutes in
-  total, because that [could be the trace of a recovery by version 3](erased-resume-time.md). A bucket restore across such
+  total, because that [could be the trace of a recovery by version 3](bugs/erased-resume-time.md). A bucket restore across such
   a move would have needed the flag. A handoff proof now says that its records have their resume times.

@@ -60,3 +60,11 @@ That includes the term checks, which 6d4c551 lacks and which are about an eighth
 server or `net/http` takes about 30%, in three goroutines per gRPC call. A server of our own on `http2.Framer` could call the client from the reader, and refuse for perhaps 2 µs.
 It is the only design in sight for both targets. It was not built: it would be a second gRPC stack with its own flow control and memory limits,
 exposed to every caller, for a path that the Go client avoids.
+
+## A later profile
+
+At 4,957 of 12,873 calls/s, system calls took only 6% of the overloaded router, so longer rounds would gain nothing. gRPC's reader took 44%, the garbage collector 16%,
+and the timers of refused calls 11%. A filter of HTTP/2 frames before gRPC could avoid all three, but must own the connection's header compression. It was not built.
+
+A closed loop of 8,192 callers without a backoff is worse than the open loop. Once their queue reaches 1 s, the limit falls to 100 ms, and each refusal returns at once as a new call.
+In two of three runs the router then served 2,570 and 1,378 calls/s; in the third it served 10,248 without a refusal.

@@ -43,7 +43,7 @@ running replica, scrubs, and restarts it while another is down. Before the fix t
 | Pebble's record reader for its manifest | Not built. It cannot tell damage from an append in progress. |
 
 The price was that two replicas with damage in unused blocks became suspect in the same scrub, and their cell stopped.
-[scrub-majority.md](scrub-majority.md) has the fix.
+[scrub-majority.md](bugs/scrub-majority.md) has the fix.
 
 ## Cost
 

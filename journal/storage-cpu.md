@@ -142,7 +142,7 @@ it was opened again. A store that has ended two processes now stays closed.
 **A patched Pebble works.** Three deferred calls, in `flush1`, `compact1` and `compactAndWrite`, turned a panic into an error and a call of the logger's
 `Fatalf`, which fails the store. With a panic injected at each of five points, among them the merge and the write of the manifest, the process survived, and the store
 closed and opened again. Without a published fork, the repository would have to carry the 116,000 lines of Pebble that it links, more than its own source. That has not been
-adopted. Only [a malformed table with valid checksums](storage-crash-loop.md) is known to cause such a panic.
+adopted. Only [a malformed table with valid checksums](bugs/storage-crash-loop.md) is known to cause such a panic.
 
 ## Another account's PUT while a bucket is emptied
 

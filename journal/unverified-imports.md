@@ -11,8 +11,8 @@ At 6d4c551 these exited 0:
 | A file from another system, cut at the end of a line | Missing objects |
 | An old export, after a recovery by an older release | An object without bytes |
 
-Earlier fixes had each narrowed the second and the last case with one more time of loss: [in the span](import-freed-after-recovery.md), for
-[every bucket of it](import-after-lost-bucket.md), [in the retention settings](import-after-outdated-promotion.md), and in the fences. They had spread over
+Earlier fixes had each narrowed the second and the last case with one more time of loss: [in the span](bugs/import-freed-after-recovery.md), for
+[every bucket of it](bugs/import-after-lost-bucket.md), [in the retention settings](bugs/import-after-outdated-promotion.md), and in the fences. They had spread over
 ownership, moves, every kind of recovery and one RPC, and compared the wall clocks of two nodes. None could cover another bucket or another region.
 
 ## Decision

@@ -1,7 +1,7 @@
 # Writes waited behind admission
 
 **Problem.** Admission bounded the wait in its own queue. It then passed up to 4,096 writes per account to the leader's FIFO queue of
-proposals, where they timed out (`write-queue-delay`; the first attempt is in [write-queue-expiry](write-queue-expiry.md)). Other
+proposals, where they timed out (`write-queue-delay`; the first attempt is in [write-queue-expiry](bugs/write-queue-expiry.md)). Other
 accounts' writes waited behind all of them.
 
 ## Options

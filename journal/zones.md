@@ -62,7 +62,7 @@ A restore may use two zones while the third is down, because the alternative is 
 
 ## Restart without witnesses
 
-[No design fixes it](control-on-data-nodes-restart.md), so `init` evaluates the real quorum rule on its placement. An enumeration of 5 to 40 nodes in 3 to 12
+[No design fixes it](bugs/control-on-data-nodes-restart.md), so `init` evaluates the real quorum rule on its placement. An enumeration of 5 to 40 nodes in 3 to 12
 racks showed that the first version refused erratically, such as 31 and 33 nodes in four racks but not 32. A rack whose only witness hosted the control cell
 counted as silent. Nodes now take four witnesses in such a domain. It also refused five replicas on up to 38 data nodes with three control-only nodes, so the check
 applies only where data nodes hold the control cell's majority. The largest refused regions are now 12 nodes with three replicas, and 19 with five.
@@ -88,7 +88,7 @@ once in each zone. The partition left the clients connected to both sides.
 After a power loss under load with one zone kept down, every cell served in 4.7, 3.5 and 3.8 s.
 
 The first such power loss in `verify` never recovered. The harness was wrong: it undid unsynced writes with a truncation, which also freed the reserved blocks of
-`log/synced`, so every replica counted as [a copy](copied-files.md) and waited for all of its peers. No earlier fault had kept a node down after a power loss.
+`log/synced`, so every replica counted as [a copy](bugs/copied-files.md) and waited for all of its peers. No earlier fault had kept a node down after a power loss.
 
 Placement of 8,192 cells on 1,000 nodes, single runs:
 

@@ -36,11 +36,16 @@ var events = map[string]event{
 	"rack-loss":    measureOperation((*experiment).interruptRack),
 	"rebuild":      measureOperation((*experiment).rebuildNode),
 	"drain":        measureOperation((*experiment).drainRack),
+	"slow-node":    measureOperation((*experiment).slowDownNode),
 	"overload":     (*experiment).measureOverload,
 	"split":        (*experiment).measureSplit,
 	"ramp":         (*experiment).measureRamp,
 	"flood":        (*experiment).measureFlood,
 	"one-bucket":   (*experiment).measureOneBucket,
+
+	"automatic-split": (*experiment).measureAutomaticSplit,
+	"automatic-move":  (*experiment).measureAutomaticMove,
+	"no-split":        (*experiment).measureWithoutSplit,
 }
 
 func (e *experiment) runEvents(ctx context.Context) error {
@@ -156,8 +161,11 @@ func (e *experiment) interruptNodes(ctx context.Context, nodes ...*devcluster.Pr
 	return e.waitUntilReplicated(ctx)
 }
 
+// rebuildNode takes the next node each time, because a rebuilt one leads few cells at first.
 func (e *experiment) rebuildNode(ctx context.Context) error {
-	if err := e.region.WipeNodes(ctx, e.region.ListDataNodes()[1]); err != nil {
+	nodes := e.region.ListDataNodes()
+	e.rebuildCount++
+	if err := e.region.WipeNodes(ctx, nodes[e.rebuildCount%len(nodes)]); err != nil {
 		return err
 	}
 	return e.waitUntilReplicated(ctx)

@@ -41,6 +41,7 @@ type experiment struct {
 	report  report
 
 	routerCallers []*unary.Target
+	rebuildCount  int
 }
 
 func newExperiment(ctx context.Context, o options, region *devcluster.Region) (e *experiment, err error) {

@@ -25,8 +25,8 @@ type options struct {
 	regionConfig                               devcluster.PinnedConfig
 	logDirectory, routerScheme                 string
 	clientCount, objectCount, splitObjectCount int
-	saturationRate, loadFraction               float64
-	overloadDuration                           time.Duration
+	saturationRate, loadFraction, hotCellRate  float64
+	overloadDuration, sustainedDuration        time.Duration
 	eventNames                                 []string
 }
 
@@ -42,6 +42,10 @@ func parseOptions() (o options, _ error) {
 	flag.Float64Var(&o.saturationRate, "saturation-rate", 0, "Calls per second at saturation (default: measured)")
 	flag.Float64Var(&o.loadFraction, "load", 0.65, "Offered rate, as a fraction of the saturation rate")
 	flag.DurationVar(&o.overloadDuration, "overload-duration", 30*time.Second, "Duration of the event overload")
+	flag.Float64Var(&o.hotCellRate, "hot-cell-rate", 0,
+		"Calls per second that the events of one hot cell offer (default: a fraction of its saturation rate)")
+	flag.DurationVar(&o.sustainedDuration, "sustained-duration", 0,
+		"Also measure a hot cell's saturation rate over this duration, which includes flushes, and use that rate")
 	flag.StringVar(&o.logDirectory, "log-dir", "", "Save the log of each node in this directory")
 	flag.BoolVar(&region.PinsRouter, "router", false, "Send the calls through the router")
 	flag.StringVar(&o.routerScheme, "router-protocol", unary.GRPCScheme, "Protocol of -router: grpc or json")
@@ -64,8 +68,8 @@ func parseOptions() (o options, _ error) {
 		return o, fmt.Errorf("-clients is %d, expected at least -nodes, %d", o.clientCount, region.NodeCount)
 	case slices.Contains(o.eventNames, "zone-loss") && region.ZoneCount < 3:
 		return o, fmt.Errorf("-zones is %d, expected at least 3 for the event zone-loss", region.ZoneCount)
-	case o.saturationRate < 0 || o.loadFraction <= 0:
-		return o, errors.New("-saturation-rate must not be negative, and -load must be positive")
+	case o.saturationRate < 0 || o.hotCellRate < 0 || o.loadFraction <= 0:
+		return o, errors.New("-saturation-rate and -hot-cell-rate must not be negative, and -load must be positive")
 	}
 	return o, nil
 }

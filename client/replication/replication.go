@@ -85,6 +85,10 @@ type replicator struct {
 	destinationID string
 	// sourceWriterID is the one with which a cutover has demoted the source.
 	sourceWriterID uint64
+	// sourceHistoryIDs are those of the source's partitions before that.
+	sourceHistoryIDs []uint64
+	// mayDemoteDestination is set from the creation of the destination, or the record of its handover, to its demotion.
+	mayDemoteDestination bool
 	// hasSeenSource is set once the source has existed, and hasClaimed once the standby has had writerID.
 	hasSeenSource, hasClaimed bool
 	// isCheckpointStored is false once checkpoint has progressed beyond encodedCheckpoint.

@@ -33,6 +33,8 @@ type checkpoint struct {
 	// IsDemoted means that a cutover has made the bucket a standby, and that nothing has written to it since.
 	// Of two standbys, only such a one has every acknowledged write.
 	IsDemoted bool `json:"isDemoted,omitempty"`
+	// DemotedHistoryIDs are those of its partitions then. A recovery can undo later writes, and a later cutover.
+	DemotedHistoryIDs []uint64 `json:"demotedHistoryIds,omitempty"`
 	// Cursor is empty until a copy begins.
 	Cursor []byte `json:"cursor,omitempty"`
 	// Until IsCopied, the keys below NextKey are copied.
@@ -94,12 +96,13 @@ func (r *replicator) createDestination(ctx context.Context) error {
 	if errors.Is(err, cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU) {
 		return nil
 	}
+	r.mayDemoteDestination = err == nil
 	return err
 }
 
-// fetchHistoryIDs returns those of the destination's partitions. A recovery, which can lose writes, replaces one.
-func (r *replicator) fetchHistoryIDs(ctx context.Context) ([]uint64, error) {
-	routes := routing.MustParseMap(r.Destination.Map())
+// fetchHistoryIDs returns those of the bucket's partitions. A recovery, which can lose writes, replaces one.
+func (r *replicator) fetchHistoryIDs(ctx context.Context, region *client.Client) ([]uint64, error) {
+	routes := routing.MustParseMap(region.Map())
 	partitions := routes.ListPartitions(routes.Hasher().Key(r.Account, r.Bucket))
 	ids := make([]uint64, len(partitions))
 	err := concurrent.ForEach(
@@ -107,7 +110,7 @@ func (r *replicator) fetchHistoryIDs(ctx context.Context) ([]uint64, error) {
 		maxCallCount,
 		partitions,
 		func(ctx context.Context, i int, route routing.Route) error {
-			response, err := r.Destination.GetBucket(ctx, &cellindexv1.GetBucketRequest{
+			response, err := region.GetBucket(ctx, &cellindexv1.GetBucketRequest{
 				Account: r.Account, Bucket: r.Bucket, Key: route.Span.StartKey, OmitSpanTime: true,
 			})
 			ids[i] = response.GetHistoryId()
@@ -118,9 +121,11 @@ func (r *replicator) fetchHistoryIDs(ctx context.Context) ([]uint64, error) {
 	return slices.Compact(ids), err
 }
 
-func (c *checkpoint) hasHistories(ids []uint64) bool {
-	return !slices.ContainsFunc(ids, func(id uint64) bool { return !slices.Contains(c.HistoryIDs, id) })
+func containsAll(known, ids []uint64) bool {
+	return !slices.ContainsFunc(ids, func(id uint64) bool { return !slices.Contains(known, id) })
 }
+
+func (c *checkpoint) hasHistories(ids []uint64) bool { return containsAll(c.HistoryIDs, ids) }
 
 // claimStandby begins an attempt. isComplete means that an earlier one has finished the cutover.
 func (r *replicator) claimStandby(ctx context.Context) (isComplete bool, _ error) {
@@ -141,7 +146,10 @@ func (r *replicator) claimStandby(ctx context.Context) (isComplete bool, _ error
 	if r.Mode == CutOver && isDestinationOwner && source.Standby.GetSource() == r.nameDestination() {
 		return true, r.confirmCutover(source, destination)
 	}
-	if err := r.checkSourceRole(source.Standby); err != nil {
+	if err := r.checkSourceRole(ctx, source); err != nil {
+		return false, err
+	}
+	if err := r.checkRepeatedCutover(source, destination); err != nil {
 		return false, err
 	}
 	if destination == nil {
@@ -150,7 +158,7 @@ func (r *replicator) claimStandby(ctx context.Context) (isComplete bool, _ error
 		}
 		return r.claimStandby(ctx)
 	}
-	historyIDs, err := r.fetchHistoryIDs(ctx)
+	historyIDs, err := r.fetchHistoryIDs(ctx, r.Destination)
 	if err != nil {
 		return false, err
 	}
@@ -161,13 +169,20 @@ func (r *replicator) claimStandby(ctx context.Context) (isComplete bool, _ error
 		r.restartCopy("a recovery can have lost writes of the standby")
 		r.checkpoint.HistoryIDs = historyIDs
 	}
+	if r.Overwrite && isDestinationOwner && !r.mayDemoteDestination { // It can have the source's locations.
+		if err := r.recordHandover(ctx, r.Destination, destination, historyIDs); err != nil {
+			return false, err
+		}
+		r.mayDemoteDestination = true
+		return r.claimStandby(ctx) // A whole cutover can have passed meanwhile.
+	}
 	previousID := destination.Standby.GetWriterId()
 	r.writerID, r.destinationID, r.isCheckpointStored = drawWriterID(), destination.BucketId, false
 	r.ownWriterIDs = append(r.ownWriterIDs, previousID, r.writerID)
 	if err := r.putStandby(ctx, previousID, nil); err != nil {
 		return false, err
 	}
-	r.ownWriterIDs, r.hasClaimed = []uint64{r.writerID}, true
+	r.ownWriterIDs, r.hasClaimed, r.mayDemoteDestination = []uint64{r.writerID}, true, false
 	if r.checkpoint.MustBeEmpty {
 		if err := r.confirmEmptyStandby(ctx); err != nil {
 			return false, err
@@ -191,7 +206,7 @@ func (r *replicator) loadCheckpoint(
 		return fmt.Errorf("another replicator has taken over %s", r.nameDestination())
 	default:
 		r.checkpoint = decodeCheckpoint(standby)
-		r.checkpoint.IsDemoted = false
+		r.checkpoint.IsDemoted, r.checkpoint.DemotedHistoryIDs = false, nil
 	}
 	if isCopy && r.checkpoint.SourceBucketID == sourceID {
 		return nil
@@ -271,7 +286,7 @@ func (r *replicator) storeCheckpoint(ctx context.Context) error {
 	if err != nil && !errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) {
 		return err
 	}
-	historyIDs, err := r.fetchHistoryIDs(ctx)
+	historyIDs, err := r.fetchHistoryIDs(ctx, r.Destination)
 	switch {
 	case err != nil:
 		return err

@@ -38,6 +38,8 @@ type Call struct {
 	// FollowerReadCount is the number of reads on followers that this read represents in the load report.
 	FollowerReadCount int
 	Completer         Completer
+	// OwnerMemory, unless it is empty, is the object that contains the call. It is only prefetched.
+	OwnerMemory []byte
 
 	result   Result
 	identity dedup.Identity
@@ -69,7 +71,7 @@ type Call struct {
 // Completer receives the result of a Call.
 type Completer interface {
 	// CompleteCall is called exactly once, on any goroutine, and must not block.
-	CompleteCall(*Result)
+	CompleteCall(result *Result, now time.Time)
 	// RepeatCall must make the call's owner submit it again, or end it, in place of a CompleteCall.
 	// It runs on any goroutine and must not block.
 	RepeatCall()
@@ -139,11 +141,12 @@ func (c *Cell) Submit(calls ...*Call) {
 }
 
 func (call *Call) complete() {
+	now := time.Now()
 	if result := &call.result; result.clockOwner != nil {
 		// The client takes it for the time of the reply, and would shorten its deadlines by the duration of a commit.
-		result.SpanTime = result.clockOwner.readClock() + result.timeOffset
+		result.SpanTime = result.clockOwner.convertToCellTime(now) + result.timeOffset
 	}
-	call.Completer.CompleteCall(&call.result)
+	call.Completer.CompleteCall(&call.result, now)
 }
 
 func (call *Call) fail(failure *cellindexv1.Error) {

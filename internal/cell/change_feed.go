@@ -77,7 +77,7 @@ func (l *Leader) readChanges(view *storage.View, call *Call, mode readMode) (*ce
 	response, err := l.cell.readInMode(view, scope, call.Request, mode)
 	request, page := call.Request.GetReadChanges(), response.GetReadChanges()
 	// With start_at_end, the second evaluation would start after the awaited change.
-	mayWait := request.WaitMs > 0 && !request.StartAtEnd && call.changeWaiter == nil
+	mayWait := call.Request.IsLongPoll() && !request.StartAtEnd && call.changeWaiter == nil
 	if mayWait && err == nil && len(page.Changes) == 0 && !page.HasMore && page.Unread == nil {
 		call.changeWaiter = &changeWaiter{call: call, viewTime: scope.Time - record.TimeOffset}
 		return nil, errNoChanges

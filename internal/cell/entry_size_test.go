@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +15,7 @@ import (
 
 type errorChannel chan *cellindexv1.Error
 
-func (c errorChannel) CompleteCall(result *cell.Result) { c <- result.Error }
+func (c errorChannel) CompleteCall(result *cell.Result, _ time.Time) { c <- result.Error }
 
 func (errorChannel) SuspendCall() {}
 

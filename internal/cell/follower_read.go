@@ -76,7 +76,8 @@ func (c *Cell) submitAsFollower(calls []*Call) {
 
 func (c *Cell) completeFollowerReads(reads []*Call) {
 	c.counters.reads.Add(uint64(len(reads)))
-	for _, call := range reads {
+	for i, call := range reads {
+		prefetchGroupAt(reads, i, prefetchCalls)
 		call.complete()
 	}
 }
@@ -104,7 +105,8 @@ func (r *followerReads) handleBarrier(barrier *replica.ReadBarrier, err error) {
 	}
 	unaffected, affected := make([]*Call, 0, len(r.unconfirmed)), r.unconfirmed[:0]
 	changesOwnership := barrier.Affects(ownershipDependencies)
-	for _, call := range r.unconfirmed {
+	for i, call := range r.unconfirmed {
+		prefetchGroupAt(r.unconfirmed, i, prefetchDependencies)
 		if changesOwnership || barrier.Affects(call.dependencies) {
 			index.RecycleResponse(call.result.Response)
 			affected = append(affected, call)
@@ -161,13 +163,15 @@ func (r *followerReads) evaluateInView(view *storage.View, confirmed []*Call) er
 	if err != nil {
 		return err
 	}
-	for _, call := range confirmed {
+	for i, call := range confirmed {
+		prefetchObjectsAt(confirmed, i, view)
 		if err := r.cell.evaluateFollowerRead(view, view, state, call); err != nil {
 			return err
 		}
 	}
 	readSet := kv.NewReadSet(view, len(r.unconfirmed))
-	for _, call := range r.unconfirmed {
+	for i, call := range r.unconfirmed {
+		prefetchObjectsAt(r.unconfirmed, i, view)
 		if err := r.cell.evaluateFollowerRead(view, readSet, state, call); err != nil {
 			return err
 		}

@@ -23,6 +23,8 @@ const journalPartSize = 256 << 10
 // It derives each record from the entry's effects, so no write can bypass it.
 type journal struct {
 	moves []journaledMove
+	// partBuffer is reused for each record.
+	partBuffer kv.Batch
 }
 
 type journaledMove struct {
@@ -41,6 +43,7 @@ func decodeJournalKey(key []byte) ownership.Sequence {
 
 // trackMoves makes the journal follow the outgoing moves of state.
 func (j *journal) trackMoves(state *ownership.State) {
+	j.partBuffer = nil
 	j.moves = make([]journaledMove, len(state.Outgoing))
 	for i, outgoing := range state.Outgoing {
 		j.moves[i] = journaledMove{outgoing.Move, index.SpanRanges(outgoing.Span)}
@@ -70,7 +73,7 @@ func (j *journal) flush(transaction kv.Transaction, sequence ownership.Sequence)
 func (j *journal) writeRecord(
 	writer kv.Writer, move journaledMove, sequence ownership.Sequence, effects kv.Batch,
 ) error {
-	var changes kv.Batch
+	changes := j.partBuffer[:0]
 	key, partCount := encodeJournalKey(move.Move, sequence), uint32(0)
 	for operation, err := range effects.All() {
 		if err != nil {
@@ -87,6 +90,9 @@ func (j *journal) writeRecord(
 	}
 	if len(changes) > 0 {
 		writer.Set(key, changes)
+	}
+	if cap(changes) <= 2*journalPartSize {
+		j.partBuffer = changes
 	}
 	return nil
 }

@@ -70,6 +70,7 @@ type Leader struct {
 type entry struct {
 	head
 	storedProtocolVersion uint32
+	retention             *Retention
 	// isOpen is true from an entry's first command until finishEntry.
 	isOpen bool
 	state  *ownership.State
@@ -121,6 +122,7 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	lacksResumeTime := protocolVersion < peerpb.ProtocolV4 && state.RestoreResumeTimes(logged.time) != state
 	l.isRecovering.Store(isRecovering || lacksResumeTime || !c.SupportsProtocol(peerpb.MinProtocol))
 	l.leaderParts = newLeaderParts(l, &settings, logged.time)
+	l.entry.retention = l.Retention
 	l.loggedTime.Store(int64(logged.time))
 	return l, l.Limiter.load(reader)
 }
@@ -158,8 +160,10 @@ func (l *Leader) Go(tasks *sync.WaitGroup, task func()) {
 
 func (l *Leader) getReplica() *replica.Replica { return l.cell.replica.Load() }
 
-func (l *Leader) readClock() time.Duration {
-	return l.startCellTime + time.Since(l.startTime) + time.Duration(l.addedTime.Load())
+func (l *Leader) readClock() time.Duration { return l.convertToCellTime(time.Now()) }
+
+func (l *Leader) convertToCellTime(now time.Time) time.Duration {
+	return l.startCellTime + now.Sub(l.startTime) + time.Duration(l.addedTime.Load())
 }
 
 func (l *Leader) getLoggedTime() time.Duration { return time.Duration(l.loggedTime.Load()) }
@@ -172,6 +176,9 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 		BackupStartTime: l.Retention.getBackupStartTime(),
 		SkippedTime:     record.SkippedTime,
 		HistoryID:       uint64(record.HistoryID),
+		ResumeTime:      record.ResumeTime,
+		HandoverEpoch:   record.HandoverEpoch,
+		Handovers:       l.Retention.Settings().GetHandovers(),
 		Offers:          &l.entry.offers,
 	}
 }

@@ -123,10 +123,10 @@ type suspensionRecorder struct {
 	suspensionCount, evaluationCount atomic.Int32
 }
 
-func (r *suspensionRecorder) CompleteCall(result *cell.Result) { r.errors <- result.Error }
-func (r *suspensionRecorder) SuspendCall()                     { r.suspensionCount.Add(1) }
-func (r *suspensionRecorder) RecordEvaluation()                { r.evaluationCount.Add(1) }
-func (*suspensionRecorder) RepeatCall()                        { panic("a mutation is not repeated") }
+func (r *suspensionRecorder) CompleteCall(result *cell.Result, _ time.Time) { r.errors <- result.Error }
+func (r *suspensionRecorder) SuspendCall()                                  { r.suspensionCount.Add(1) }
+func (r *suspensionRecorder) RecordEvaluation()                             { r.evaluationCount.Add(1) }
+func (*suspensionRecorder) RepeatCall()                                     { panic("a mutation is not repeated") }
 
 func (f *fixture) submitRecorded(call cell.Call) *suspensionRecorder {
 	recorder := &suspensionRecorder{errors: make(chan *cellindexv1.Error, 1)}

@@ -3,6 +3,7 @@ package cell
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/dedup"
@@ -18,7 +19,8 @@ type copier struct {
 	// sequence is that of the view.
 	sequence ownership.Sequence
 	// batch is the next one to send.
-	batch Batch
+	batch      Batch
+	pageBuffer []byte
 }
 
 // flushBatch sends the batch unless it is empty, and begins the next.
@@ -177,9 +179,13 @@ func (e *copier) copyResultPage(key, page []byte) error {
 	if e.batch.CopiedResultSize >= e.limits.TableSize {
 		return kv.ErrStopScan
 	}
-	share, err := dedup.FilterPage(nil, page, e.move.Span)
-	if len(share) == 0 {
+	share, err := dedup.FilterPage(e.pageBuffer[:0], page, e.move.Span)
+	if e.pageBuffer = share; len(share) == 0 {
 		return err
+	}
+	if len(e.batch.Changes) > 0 && cap(e.batch.Changes) < e.limits.BatchSize {
+		// Growth by append would allocate five times the size of the batch. The last page exceeds BatchSize.
+		e.batch.Changes = slices.Grow(e.batch.Changes, e.limits.BatchSize+len(page))
 	}
 	e.batch.Changes.Set(key, share)
 	if !dedup.IsWrittenAfter(key, uint64(cmp.Or(e.limits.StartSequence, e.sequence))) {

@@ -38,6 +38,9 @@ type Partitions struct {
 	maintenances *sync.WaitGroup
 }
 
+// rewriteCostFactor is the cost of evaluating, replicating and applying a byte, relative to that of copying it.
+const rewriteCostFactor = 2
+
 // partitionCommand is evaluated with the scope of one partition that the cell owns and that accepts writes.
 type partitionCommand func(kv.Transaction, *entry, index.Scope) error
 
@@ -204,6 +207,10 @@ func (p *Partitions) transferGarbage(
 		})
 		if err != nil || (prepared != nil && step.IsLast) {
 			return err
+		}
+		cost := rewriteCostFactor * scheduling.EstimateCopyTime(step.WriteSize)
+		if p.cell.config.Store.Budget().WaitForWork(ctx, class, cost) != nil {
+			return errPartitionWorkStopped
 		}
 	}
 }

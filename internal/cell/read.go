@@ -90,7 +90,8 @@ func (l *Leader) evaluateReads(
 	}
 
 	now := l.readClock()
-	for _, call := range reads {
+	for i, call := range reads {
+		prefetchObjectsAt(reads, i, view)
 		record := l.cell.findOwnedRecord(state, call)
 		if record == nil {
 			continue

@@ -16,7 +16,8 @@ func (e *entry) resumeSpans(previous, next *ownership.State) *ownership.State {
 	if e.storedProtocolVersion >= peerpb.ProtocolV5 {
 		historyID = ownership.NewHistoryID()
 	}
-	return next.ResumeSpans(previous, e.time, ownership.ComputeResumeTime(e.wallTime), historyID)
+	handoverEpoch := e.retention.Settings().GetHandovers().GetEpoch()
+	return next.ResumeSpans(previous, e.time, ownership.ComputeResumeTime(e.wallTime), historyID, handoverEpoch)
 }
 
 // finishRecovery resumes all spans of a new incarnation, which answers no call as a leader until then.

@@ -52,7 +52,7 @@ func (e *environment) findEndpoint(ctx context.Context, pool *transport.Pool, en
 	search := mapstore.RegionSearch{Pool: pool, Endpoints: endpoints, RegionID: e.region.getID(), FailsFast: true}
 	choice, err := search.ChooseRegion(ctx)
 	if err != nil {
-		return "", explainEndpointError(err)
+		return "", e.explainEndpointError(err)
 	}
 	return choice.Source, e.region.Set(choice.Map.RegionID())
 }

@@ -120,7 +120,7 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 		return err
 	}
 	if !o.skipPreload {
-		if err := o.runJob(ctx, env, bench.PreloadByImport, "loaded"); err != nil {
+		if err := o.runJob(ctx, env, newImportJob(env), "loaded"); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/testing/bench"
@@ -83,6 +85,37 @@ func (o *datasetOptions) runJob(ctx context.Context, env *environment, job datas
 	return job(ctx, target, dataset, o.share, newProgressPrinter(env, verb))
 }
 
+// newImportJob returns bench.PreloadByImport, after the split that the first generator owes it.
+func newImportJob(env *environment) datasetJob {
+	return func(
+		ctx context.Context, target bench.RegionTarget, dataset *workload.Dataset, share bench.Share,
+		progress bench.ProgressFunc,
+	) error {
+		if share.Index == 0 {
+			if err := splitFirstBucket(ctx, env, target.Client, dataset); err != nil {
+				return fmt.Errorf("split the first bucket: %w", err)
+			}
+		}
+		return bench.PreloadByImport(ctx, target, dataset, share, progress)
+	}
+}
+
+// splitFirstBucket leaves the bucket in existence. It keeps the partitions of one that is split already.
+func splitFirstBucket(ctx context.Context, env *environment, region *client.Client, dataset *workload.Dataset) error {
+	c := &bulkCommand{env: env, region: region}
+	c.account, c.bucket = dataset.Buckets[0].Account, dataset.Buckets[0].Name
+	boundaries := dataset.ListBoundaries()
+	if len(boundaries) == 0 || len(c.listPartitions()) > 1 {
+		return nil
+	}
+	_, err := region.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{Account: c.account, Bucket: c.bucket})
+	if err != nil && !errors.Is(err, cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU) {
+		return err
+	}
+	split := func(control *controlConnection) error { return c.splitEmptyBucket(ctx, control, boundaries) }
+	return cmp.Or(env.withControl(ctx, split), region.RefreshMap(ctx))
+}
+
 func newBenchPreloadCommand(env *environment) *cobra.Command {
 	var usesPut bool
 	preload := func(
@@ -92,7 +125,7 @@ func newBenchPreloadCommand(env *environment) *cobra.Command {
 		if usesPut {
 			return bench.Preload(ctx, target, dataset, share, progress)
 		}
-		return bench.PreloadByImport(ctx, target, dataset, share, progress)
+		return newImportJob(env)(ctx, target, dataset, share, progress)
 	}
 	command := newDatasetCommand(env, "preload", "Import the buckets and objects of a data set", "loaded", preload)
 	command.Flags().BoolVar(&usesPut, "put", false,

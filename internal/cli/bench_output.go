@@ -85,6 +85,10 @@ func buildBenchOverview(summary bench.Summary) (overview table) {
 	for _, sample := range summary.ErrorSamples {
 		overview.addRow("Error", sample)
 	}
+	const maxCellErrorRowCount = 20 // The JSON output has all.
+	for _, cellError := range summary.CellErrors[:min(len(summary.CellErrors), maxCellErrorRowCount)] {
+		overview.addRow("Failed", cellError.String())
+	}
 	return overview
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 func TestEveryRefusalCancelsTheImport(t *testing.T) {
@@ -23,4 +24,18 @@ func TestEveryRefusalCancelsTheImport(t *testing.T) {
 		require.ErrorIs(t, err, reason)
 		require.Equal(t, expectsCancellation, isCanceled, reason)
 	}
+}
+
+func TestPartitionsOfAnImportAvoidSharedNodes(t *testing.T) {
+	nodes := map[routing.CellID][]routing.Node{
+		1: {{Name: "a"}, {Name: "b"}}, 2: {{Name: "a"}, {Name: "c"}}, 3: {{Name: "c"}, {Name: "d"}},
+		4: {{Name: "d"}, {Name: "e"}}, 5: {{Name: "e"}, {Name: "f"}},
+	}
+	listNodes := func(cell routing.CellID) []routing.Node { return nodes[cell] }
+	require.Equal(t, []routing.CellID{3, 5, 2}, spreadOverNodes(1, []routing.CellID{2, 3, 4, 5}, 3, listNodes))
+}
+
+func TestSplitRoundsBisectEachPassOverTheCells(t *testing.T) {
+	require.Equal(t, [][]int{{3}, {1, 5}, {0, 2, 4}, {7}, {6, 8}}, listSplitRounds(9, 6))
+	require.Equal(t, [][]int{{0}, {1}}, listSplitRounds(2, 1))
 }

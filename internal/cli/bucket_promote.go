@@ -23,7 +23,7 @@ func newBucketPromoteCommand(env *environment) *cobra.Command {
 			return printResult(env, &cellindexv1.PutBucketStandbyResponse{},
 				printLine(address.formatBucket()+" is no standby"))
 		case !isConfirmed:
-			return withExitCode(exitRefused, explainPromotion(address, state.Standby))
+			return withExitCode(exitRefused, explainPromotion(address, state))
 		}
 		response, err := region.PutBucketStandby(ctx, &cellindexv1.PutBucketStandbyRequest{
 			Account: address.account, Bucket: address.bucket, BucketId: state.BucketId,
@@ -48,7 +48,15 @@ Without --confirm, the command states the risks and exits 3.`,
 	return command
 }
 
-func explainPromotion(address dataAddress, standby *cellindexv1.BucketStandby) error {
+func explainPromotion(address dataAddress, state *cellindexv1.GetBucketStandbyResponse) error {
+	if state.HasLostDemotion {
+		return fmt.Errorf(`promotion refused: a recovery can have lost a demotion or promotion of %s.
+Nothing was changed. If another region accepts its writes, run 'bucket replicate --overwrite' from there instead.
+If that region is a standby, it can have freed the bytes of the recovered versions: run 'garbage pause' there.
+Pass --confirm only if the cutover never finished, or that region will never free a location again`,
+			address.formatBucket())
+	}
+	standby := state.Standby
 	missing := "It lacks the writes that were not yet replicated."
 	if replication.IsCopyIncomplete(standby) {
 		missing = "Its copy is INCOMPLETE, so it can lack any object."
@@ -56,6 +64,7 @@ func explainPromotion(address dataAddress, standby *cellindexv1.BucketStandby) e
 	return fmt.Errorf(`promotion refused: %s is a standby of %q. Nothing was changed.
 %s
 The source must never free a location again: stop its writers and its garbage collection first.
+'garbage pause' in its region also holds through a recovery of its cell.
 Then pass --confirm. To remove a standby, use 'bucket delete-standby' instead`,
 		address.formatBucket(), standby.Source, missing)
 }

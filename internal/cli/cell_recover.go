@@ -48,7 +48,7 @@ cell's replicas, even if they serve. They are archived in turn.`,
 	options.addFlags(command)
 	addConfirmStoppedFlag(command, &request.StoppedNodes)
 	getUncommittedAction = addUncommittedFlags(command)
-	addUnverifiedLocationsFlag(command, &request.AcceptUnverifiedLocations)
+	addUnverifiedRecoveryFlag(command, &request.AcceptUnverifiedLocations)
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	command.Flags().StringVar(
 		&request.SourceNode,

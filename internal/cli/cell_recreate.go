@@ -36,7 +36,7 @@ unreachable, and while a missing node is paused or reachable from anywhere.`,
 	}
 	options.addFlags(command)
 	addConfirmStoppedFlag(command, &request.StoppedNodes)
-	addUnverifiedLocationsFlag(command, &request.AcceptUnverifiedLocations)
+	addUnverifiedRecoveryFlag(command, &request.AcceptUnverifiedLocations)
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	return command
 }

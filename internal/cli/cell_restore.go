@@ -52,7 +52,7 @@ refused in the same cases as 'cellindex cell recreate'.`,
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "Accept the loss that the plan describes")
 	command.Flags().StringVar(&minTimeText, "min-backup-time", "",
 		"Refuse a state before the `RFC3339` time that the plan names")
-	addUnverifiedLocationsFlag(command, &request.AcceptUnverifiedLocations)
+	addUnverifiedRecoveryFlag(command, &request.AcceptUnverifiedLocations)
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	addAcceptLossFlag(command, &request.AcceptedLosses)
 	addConfirmStoppedFlag(command, &request.StoppedNodes)
@@ -113,7 +113,6 @@ func summarizeRestoration(plan *cellindexv1.CellRecoveryPlan) table {
 	return table{
 		{fmt.Sprintf("%s would be restored on %s.", plan.Cell, voters)},
 		{fmt.Sprintf("Any write after %s would be lost, even if it was acknowledged. To proceed:", end)},
-		{fmt.Sprintf("  cellindex cell restore %s %s--confirm --min-backup-time %s",
-			plan.Cell, formatLocationFlag(plan), end)},
+		{fmt.Sprintf("  cellindex cell restore %s --confirm --min-backup-time %s", plan.Cell, end)},
 	}
 }

@@ -38,6 +38,7 @@ func newCommands(env *environment) []*cobra.Command {
 			newBucketCancelImportCommand(env),
 			newBucketReplicateCommand(env),
 			newBucketPromoteCommand(env),
+			newBucketConfirmOwnersCommand(env),
 			newBucketDeleteStandbyCommand(env),
 		),
 		newGroupCommand("object", "Write, read, list and delete object metadata",

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"sync/atomic"
 
 	"github.com/spf13/pflag"
@@ -38,7 +39,7 @@ func (e *environment) newClient(ctx context.Context) (*client.Client, error) {
 func (e *environment) connectClient(ctx context.Context, config client.Config) (*client.Client, error) {
 	connected, err := client.New(ctx, config)
 	if err != nil {
-		return nil, explainEndpointError(err)
+		return nil, e.explainEndpointError(err)
 	}
 	if err := e.region.Set(connected.Map().RegionId); err != nil {
 		connected.Close()
@@ -47,13 +48,19 @@ func (e *environment) connectClient(ctx context.Context, config client.Config) (
 	return connected, nil
 }
 
-// explainEndpointError names the flag that resolves a failed request for the routing map.
-func explainEndpointError(err error) error {
+// closedConnectionPattern matches gRPC's untyped errors for a plaintext connection that a TLS listener has closed.
+var closedConnectionPattern = regexp.MustCompile("error reading server preface|broken pipe|connection reset")
+
+// explainEndpointError names the flag that resolves a failed first call to an endpoint.
+func (e *environment) explainEndpointError(err error) error {
 	if errors.Is(err, client.ErrAmbiguousRegion) {
 		return fmt.Errorf("%w\n--region-id pins the region", err)
 	}
 	if status.Code(err) == codes.Unimplemented {
 		return fmt.Errorf("%w\n--endpoints takes the addresses of nodes, not of routers", err)
+	}
+	if e.credentials == nil && closedConnectionPattern.MatchString(err.Error()) {
+		return fmt.Errorf("%w\n--certs-dir is required if the region uses TLS", err)
 	}
 	return err
 }

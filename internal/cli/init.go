@@ -103,7 +103,7 @@ command prints what it would restore and what to check, and exits 3.`,
 		"Maximum time to wait for the nodes and cells; 2h with --from-backup")
 	flags.StringVar(&request.BackupUrl, "from-backup", "", "Start from the end of the backup at `URL`")
 	addBackupRegionFlag(command, &request.BackupRegionId)
-	addUnverifiedLocationsFlag(command, &request.AcceptUnverifiedLocations)
+	addUnverifiedRecoveryFlag(command, &request.AcceptUnverifiedLocations)
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	addAcceptLossFlag(command, &request.AcceptedLosses)
 	command.MarkFlagsOneRequired("cells", "from-backup")
@@ -159,7 +159,7 @@ func waitForEndpoint(ctx context.Context, env *environment, connection *grpc.Cli
 			return nil // The next call reports any other error.
 		}
 		if failure == nil || ctx.Err() == nil {
-			failure = simplifyRPCError(err)
+			failure = env.explainEndpointError(simplifyRPCError(err))
 		}
 		if time.Now().After(messageTime) {
 			fmt.Fprintf(env.stderr, "Waiting for a node at %s: %v\n", address, failure)

@@ -111,7 +111,7 @@ func TestManualNamesOnlyExistingCommandsAndFlags(t *testing.T) {
 	for _, content := range readRepositoryFiles(t, "examples/s3gateway/main.go") {
 		gatewaySource += content
 	}
-	for path, page := range readRepositoryFiles(t, "README.md", "docs/*.md", "docs/*/*.md") {
+	for path, page := range readRepositoryFiles(t, "README.md", "docs/*/*.md", "examples/*/README.md") {
 		assert.Empty(t, listUnknownNamesInPage(root, page, gatewaySource), path)
 	}
 }

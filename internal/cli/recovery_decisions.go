@@ -49,6 +49,16 @@ func describeDecisions(plan *cellindexv1.CellRecoveryPlan) table {
 		rows.addRow("Add --keep-uncommitted, which can commit a write that has failed, or")
 		rows.addRow("--discard-uncommitted, which can lose an acknowledged one.")
 	}
+	switch {
+	case plan.FreedLocationRisk != "":
+		rows.addRow("Add --accept-freed-locations if you accept objects whose bytes are gone.")
+	case plan.UnverifiedLocationRisk != "":
+		rows.addRow("Add --accept-unverified-locations if no collector has freed the garbage of a lost write.")
+	default:
+		return rows
+	}
+	rows.addRow("If every record of a cutover to another region is lost, its bucket becomes an owner again.")
+	rows.addRow("Run 'cellindex bucket replicate --overwrite' from there before a client or collector uses it.")
 	return rows
 }
 

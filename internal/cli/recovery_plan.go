@@ -98,6 +98,12 @@ func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) err
 		})
 	}
 	sections = append(sections, describeLocationRisk(plan)...)
+	if plan.NeedsOwnerConfirmation {
+		sections = append(sections, table{
+			{"This can undo a cutover that the region does not list, so some buckets can refuse writes."},
+			{"Make each bucket that another region owns a standby again, then run 'cellindex bucket confirm-owners'."},
+		})
+	}
 	sections = append(sections, tabulateUncommittedWrites(plan.UncommittedWrites, maxPrintedKeyCount)...)
 	switch {
 	case plan.BackupTime != nil:
@@ -131,21 +137,8 @@ func describeLocationRisk(plan *cellindexv1.CellRecoveryPlan) []table {
 	return []table{rows}
 }
 
-// formatLocationFlag returns the flag that accepts the locations of plan, followed by a space, or "".
-func formatLocationFlag(plan *cellindexv1.CellRecoveryPlan) string {
-	switch {
-	case plan.FreedLocationRisk != "":
-		return "--accept-freed-locations "
-	case plan.UnverifiedLocationRisk != "":
-		return "--accept-unverified-locations "
-	default:
-		return ""
-	}
-}
-
-// formatConfirmation returns the flags that apply plan.
-func formatConfirmation(plan *cellindexv1.CellRecoveryPlan) string {
-	return formatLocationFlag(plan) + "--discard=" + strings.Join(plan.DiscardedNodes, ",")
+func formatDiscardFlag(plan *cellindexv1.CellRecoveryPlan) string {
+	return "--discard=" + strings.Join(plan.DiscardedNodes, ",")
 }
 
 func tabulateInspectedReplicas(replicas []*cellindexv1.CellRecoveryPlan_Replica) table {
@@ -162,7 +155,7 @@ func tabulateInspectedReplicas(replicas []*cellindexv1.CellRecoveryPlan_Replica)
 
 var lossesByOutcome = map[cellindexv1.SpanRecovery_Outcome]string{
 	cellindexv1.SpanRecovery_KEPT:         "writes that the replica lacks",
-	cellindexv1.SpanRecovery_OUTDATED:     "writes after the replica's copy, also those before the move",
+	cellindexv1.SpanRecovery_OUTDATED:     "writes after the copy, which precedes a move or a recovery",
 	cellindexv1.SpanRecovery_EMPTY:        "every bucket",
 	cellindexv1.SpanRecovery_RELINQUISHED: "only an old copy: another cell owns the span",
 	cellindexv1.SpanRecovery_RETURNED:     "writes after the handoff, if any: the move is canceled",
@@ -204,7 +197,7 @@ func summarizeRecovery(plan *cellindexv1.CellRecoveryPlan) table {
 	if source.Archive != "" {
 		flags += " --from-archive=" + source.Archive
 	}
-	flags += " " + formatConfirmation(plan)
+	flags += " " + formatDiscardFlag(plan)
 	return table{
 		{
 			fmt.Sprintf(
@@ -242,6 +235,6 @@ func summarizeRecreation(plan *cellindexv1.CellRecoveryPlan) table {
 	return table{
 		{fmt.Sprintf("%s would restart empty on %s.", plan.Cell, voters)},
 		{"Every bucket of the cell would be lost; with a backup, use 'cell restore' instead. To proceed:"},
-		{fmt.Sprintf("  cellindex cell recreate %s %s", plan.Cell, formatConfirmation(plan))},
+		{fmt.Sprintf("  cellindex cell recreate %s %s", plan.Cell, formatDiscardFlag(plan))},
 	}
 }

@@ -37,7 +37,25 @@ and equal replica digests.
 
 The command exits 1 on a violation, on a checker timeout, and if the region does
 not recover from a fault. It never touches the region at --endpoints; for that,
-see "verify record" and "verify check".`,
+see "verify record" and "verify check".
+
+A fault lasts up to 3s, or in a quarter of the cases 6s, which exceeds a call's timeout.
+  kill, pause         SIGKILL and a restart, or SIGSTOP and SIGCONT
+  power-loss          Every node reverts its unsynced writes and exits. Directory
+                      operations are not reverted
+  partition, one-way  Holds the bytes between one node and others, both ways or one
+  depose              Cuts a node off and closes its connections, so that its cells
+                      briefly have two leaders
+  zone-kill, zone-pause, zone-partition
+                      That fault of a whole zone, for 6s
+  zone-power-loss     A power loss after which one zone stays down
+  all-disks-slow      Adds 1s to every sync of every node, for 6s
+  all-paused          Pauses every node for 2s
+  wipe, rollback      Restarts a node with an empty or an older data directory
+  corrupt             Inverts one byte of one file, and scrubs the node's cells
+  recover-cell        Deletes two replicas, and recovers the cell from a current one
+  drain, add-cell, remove-cell, move, split, merge
+                      Runs that operation`,
 		Example: "  cellindex verify --duration 5m --faults kill,pause,partition",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -31,7 +31,22 @@ func newVerifyBlastRadiusCommand(env *environment) *cobra.Command {
 		Long: `For each case, start a new region on this machine and apply one mistake or failure
 under load. The region must refuse or contain it, and answer every call correctly
 and in time. The command exits 1 if a case fails. It never touches the region at
---endpoints.`,
+--endpoints.
+
+  too-many-cells        "init" and "cell add" with 6,000 cells on 9 nodes are refused
+  pause-and-cancel      Operations change no placement while automation is paused,
+                        or after their cancellation
+  mass-removal          Taking 6 of 9 nodes, or 5 of 6 cells, needs --confirm-count
+  failed-canary         "maintenance end" fails for a node that does not return
+  cloned-region         Copies of all nodes run in isolation, and then reach the region
+  full-rack             One rack restarts with a disk reserve of 8 PiB
+  unreachable-rack      Clients cannot reach one rack, and the control cell is down
+  wrong-advertise       A node advertises an address on which it does not listen
+  oversized-request     Twelve DeleteObjects with millions of entries are refused, and
+                        no process exceeds 512 MiB
+  memory-budget         Nodes with 25 replicas stay within a budget of 512 MiB
+  bad-sector            A follower with an unreadable sector in each table is rebuilt
+  degraded-destination  A follower and then the leader of a move's destination fail`,
 		Example: "  cellindex verify blast-radius --cases full-rack,unreachable-rack --max-call-duration 2s",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -45,6 +45,13 @@ func (c *Controller) CommitRetention(
 	return c.Backups.CommitRetention(ctx, request)
 }
 
+// CommitHandover implements peerpb.ControlServiceServer.
+func (c *Controller) CommitHandover(
+	ctx context.Context, request *cellindexv1.RecordHandoverRequest,
+) (*cellindexv1.RecordHandoverResponse, error) {
+	return &cellindexv1.RecordHandoverResponse{}, c.Backups.CommitHandover(ctx, request)
+}
+
 func (c *Controller) getLeadership() (backup.Leadership, error) {
 	if current := c.leader.Load(); current != nil {
 		return backupLeadership{current}, nil
@@ -84,3 +91,5 @@ func (b backupLeadership) CommitRetention(
 func (b backupLeadership) SetStoredMap(routingMap *routing.Map) {
 	b.leader.backedUpMap.Store(routingMap)
 }
+
+func (b backupLeadership) GetStoredMap() *routing.Map { return b.leader.backedUpMap.Load() }

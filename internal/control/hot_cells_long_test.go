@@ -13,7 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/control/controltest"
 )
 
-// These have the shapes of the layouts in docs/performance.md.
+// These have the shapes of the layouts in docs/reference/performance.md.
 var (
 	skewedTopology = topology{
 		nodeCount: 51, strongNodeCount: 3, rackCount: 12, cellCount: 224,

@@ -54,6 +54,10 @@ func (r *region) grantReleaseLimits(ctx context.Context) error {
 	isRegionUpgraded := r.isRegionUpgraded()
 	requesting := slices.DeleteFunc(slices.Clone(r.listDataCells()), func(observed *status.CellView) bool {
 		limits := observed.Leader.GetCell().GetReleaseLimit()
+		// A dispute can return an old copy of a span to a cell that has missed the handover of one of its buckets.
+		if !r.hasLatestHandovers(observed) {
+			return true
+		}
 		// A cell whose garbage is paused requests no limit, but a split needs is_region_upgraded.
 		knowsUpgrade := !isRegionUpgraded || limits.GetCommitted().GetIsRegionUpgraded()
 		return limits == nil || (limits.RequestedCellTime == nil && knowsUpgrade &&
@@ -138,4 +142,8 @@ func (c *Controller) CloseReleaseLimit(
 	}
 	record.ControlEpoch = current.loadedEpoch
 	return record, nil
+}
+
+func (r *region) hasLatestHandovers(observed *status.CellView) bool {
+	return observed.Leader.GetCell().GetRetention().GetHandovers().EqualVT(r.state.GetRetention().GetHandovers())
 }

@@ -77,6 +77,17 @@ func TestControlCellWithoutMostNodesGrantsNoLimit(t *testing.T) {
 	})
 }
 
+func TestCellWithoutTheLatestHandoverGetsNoLimit(t *testing.T) {
+	runInRegion(t, smallRegion, func(t *testing.T, r *testRegion) {
+		observed := r.observeRequests(2, 1, 20)
+		settings := &cellindexv1.RetentionSettings{Handovers: &cellindexv1.Handovers{Epoch: 1}}
+		observed.state, observed.cells[2].Leader.Cell.Retention = &peerpb.ControlState{Retention: settings}, settings
+		require.NoError(t, observed.grantReleaseLimits(t.Context()))
+		require.Zero(t, r.closeLimit(1, 0))
+		require.Equal(t, [2]int64{1, 20}, r.closeLimit(2, 0))
+	})
+}
+
 func TestLimitsOfTheLargestRegionTakeOneEntry(t *testing.T) {
 	runInRegion(t, smallRegion, func(t *testing.T, r *testRegion) {
 		const cellCount = 8192

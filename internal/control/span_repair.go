@@ -138,6 +138,11 @@ func (l *leader) applySpanRepairs(ctx context.Context, logMessage string, repair
 
 // applySpanRepair does not report a failure as a refusal, because earlier assignments remain.
 func (l *leader) applySpanRepair(ctx context.Context, repair ownership.Repair) error {
+	// The owner's copy can precede a handover, and its settings decide whether that stops the bucket.
+	if owner := l.cells[repair.Cell]; owner != nil && !l.hasLatestHandovers(owner) {
+		return fmt.Errorf("repair span %v: %v lacks the latest handovers, so repeat the command",
+			repair.Span, repair.Cell)
+	}
 	for _, assignment := range repair.Assignments {
 		sendRequest := func(
 			ctx context.Context,

@@ -122,3 +122,12 @@ func TestAutomaticRepairServesASpanEmptyOnlyIfItsDisputeCannotEnd(t *testing.T) 
 	require.Equal(t, routing.Route{Span: spans[0], Cell: 1, Epoch: 5}, repairs[0].Route)
 	require.Equal(t, cellindexv1.SpanRecovery_EMPTY, repairs[0].Outcome)
 }
+
+func TestRepairWaitsUntilItsOwnerHasTheLatestHandovers(t *testing.T) {
+	l := newRepairLeader(t, ownership.NewState(1), ownership.NewState(2), ownership.NewState(3))
+	settings := &cellindexv1.RetentionSettings{Handovers: &cellindexv1.Handovers{Epoch: 1}}
+	l.state, l.cells[2].Leader.Cell.Retention = &peerpb.ControlState{Retention: settings}, settings
+	err := l.applySpanRepair(t.Context(), ownership.Repair{Route: routing.Route{Cell: 1}})
+	require.ErrorContains(t, err, "handovers")
+	require.NoError(t, l.applySpanRepair(t.Context(), ownership.Repair{Route: routing.Route{Cell: 2}}))
+}

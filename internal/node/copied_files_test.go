@@ -92,8 +92,8 @@ func TestRollbackInPlaceWhileTheOtherReplicaWithTheWriteIsDown(t *testing.T) {
 	})
 }
 
-// requireRollbackLosesKey shows why docs/guarantees.md assumes that reverted and unreachable voters together are a
-// minority: the cell serves, and lacks the acknowledged "key".
+// requireRollbackLosesKey shows why docs/reference/guarantees.md assumes that reverted and unreachable voters
+// together are a minority: the cell serves, and lacks the acknowledged "key".
 func (r *testRegion) requireRollbackLosesKey() {
 	require.NoError(r.t, r.putObject(testCell, "later-key"))
 	request := &cellindexv1.GetObjectRequest{Account: testAccount, Bucket: r.findBucket(testCell), Key: "key"}

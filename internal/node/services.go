@@ -28,6 +28,7 @@ import (
 func (n *Node) registerServices() error {
 	n.calls = callserver.New(callserver.Config{
 		Loop:        n.loop,
+		Budget:      n.budget,
 		Maps:        n.maps,
 		FindCell:    n.findCell,
 		Dialer:      n.dialer,
@@ -60,7 +61,9 @@ func (n *Node) registerServices() error {
 
 	server := n.server.GRPC()
 	cellindexv1.RegisterIndexServiceServer(server, indexservice.New(n.unary.LimitExecution(n.calls.Do)))
-	cellindexv1.RegisterBulkServiceServer(server, bulk.NewService(n.maps.Current, n.cells.Load))
+	bulkService := bulk.NewService(n.maps.Current, n.cells.Load)
+	bulkService.ForwardHandover = n.control.Backups.RecordHandover
+	cellindexv1.RegisterBulkServiceServer(server, bulkService)
 	cellindexv1.RegisterRoutingServiceServer(server, n.maps)
 	cellindexv1.RegisterStatusServiceServer(server, n.status)
 	cellindexv1.RegisterBootstrapServiceServer(server, &bootstrap.Service{Pool: n.pool})

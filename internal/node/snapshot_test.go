@@ -152,6 +152,14 @@ func TestFollowerSendsTheSnapshot(t *testing.T) {
 	})
 }
 
+func TestLeaderDoesNotFlushForASnapshotOfItsFollower(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		startSlowRebuild(t, r)
+		require.Equal(t, "c", r.waitForSnapshotSource())
+		require.Less(t, r.c.findReplica(testCell).UnflushedBytes, r.a.findReplica(testCell).UnflushedBytes)
+	})
+}
+
 func TestDelegatedSnapshotDoesNotSpreadADamagedTable(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		startSlowRebuild(t, r)

@@ -8,7 +8,10 @@ import (
 )
 
 func completeCommands(commands []Command, err error) {
-	for _, command := range commands {
+	for i, command := range commands {
+		if err == nil {
+			prefetchGroupAt(CompleteStep, commands, i, nil)
+		}
 		command.Complete(err)
 	}
 }

@@ -89,10 +89,14 @@ type Network interface {
 	Queue(address string, message *peerpb.RaftMessage)
 	// FetchTable copies the file of table from the member at address to path, and syncs it.
 	FetchTable(ctx context.Context, address string, table kv.Table, path string) error
-	// SendSnapshot copies snapshot to the node at address, and returns the
-	// result of InstallSnapshot there. It does not close snapshot.
-	SendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader, snapshot *storage.Checkpoint) error
+	// SendSnapshot copies a store that includes entry header.Index to the node at address, and
+	// returns the result of InstallSnapshot there.
+	SendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader, getCheckpoint CheckpointFunc) error
 }
+
+// CheckpointFunc returns the leader's checkpoint, which the caller must not close. Its first call flushes the
+// store, and advances the snapshot's header to the checkpoint. It is not safe for concurrent use.
+type CheckpointFunc func() (*storage.Checkpoint, error)
 
 // Command is a mutation. Many commands are evaluated into one log entry.
 type Command interface {

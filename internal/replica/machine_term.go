@@ -48,6 +48,7 @@ func (t *machineTerm) evaluateCommands(commands []Command) (effects kv.Batch, co
 	defer transaction.Discard()
 	startTime := time.Now()
 	for ; count < len(commands) && (count == 0 || t.canExtendEntry(transaction, startTime)); count++ {
+		prefetchGroupAt(EvaluateStep, commands, count, transaction)
 		if err := commands[count].Evaluate(transaction); err != nil {
 			return nil, 0, fmt.Errorf("evaluate command: %w", err)
 		}

@@ -57,20 +57,40 @@ func (w *machineWorker) isUrgentLocked() bool {
 }
 
 // runTask chooses its work only now, so that it covers whatever has arrived since it was posted.
+//
+// A leader with a backlog continues for the loop's time slice, as reads do. With one step per turn, its
+// write rate would fall with the number of other tasks. See journal/rebuild-near-capacity.md.
 func (w *machineWorker) runTask() error {
-	var work machineWork
-	w.executor.runEvent(func() { work = w.takeWorkLocked() })
+	startTime := time.Now()
+	for isContinuing := true; isContinuing; {
+		var work machineWork
+		w.executor.runEvent(func() { work = w.takeWorkLocked() })
+		if err := w.runStep(work); err != nil {
+			return err
+		}
+		isContinuing = false // A stopped replica runs no event.
+		w.executor.runEvent(func() {
+			isContinuing = w.hasWriteBacklogLocked() && time.Since(startTime) < w.executor.loop.GetTimeSlice()
+			w.isBusy = isContinuing
+			w.timer.restartLocked(0)
+		})
+	}
+	return nil
+}
+
+func (w *machineWorker) hasWriteBacklogLocked() bool {
+	return w.proposer.canEvaluateLocked() && len(w.role.leading.proposals.queued) >= minDeepPipelineCommandCount
+}
+
+func (w *machineWorker) runStep(work machineWork) error {
 	switch {
 	case work.endsTerm:
 		w.term.endTerm()
 	case work.lead != nil:
 		w.proposer.evaluateBatch(work.lead, work.commands)
 	case len(work.entries)+len(work.responses) > 0:
-		if err := w.applier.applyCommitted(work.entries, work.responses); err != nil {
-			return err
-		}
+		return w.applier.applyCommitted(work.entries, work.responses)
 	}
-	w.executor.runEvent(func() { w.isBusy = false })
 	return nil
 }
 

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 )
@@ -56,6 +58,39 @@ func TestConcurrentProposersLoseNoUpdateWhileEntriesAreApplied(t *testing.T) {
 			g.RequireEqualDigests()
 		})
 	}
+}
+
+// observedCommand is an increment that calls observe when it is evaluated.
+type observedCommand struct {
+	incrementCommand
+	observe func()
+}
+
+func (c *observedCommand) Evaluate(transaction kv.Transaction) error {
+	c.observe()
+	return c.incrementCommand.Evaluate(transaction)
+}
+
+func TestLeaderEvaluatesABacklogWithinOneTurnOfTheLoop(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // The loop then runs one task at a time.
+	const commandCount = 384
+	synctest.Test(t, func(t *testing.T) {
+		loop := scheduling.NewLoop()
+		leader := replicatest.NewGroup(t, replicatest.Options{Loop: loop}).WaitForLeader()
+		evaluatedCount, countAtNextTask := 0, make(chan int)
+		observe := func() {
+			if evaluatedCount++; evaluatedCount == 1 {
+				loop.Post(func() { countAtNextTask <- evaluatedCount })
+			}
+		}
+		var commands []replica.Command
+		for range commandCount {
+			increment := incrementCommand{key: "counter", result: make(chan error, 1)}
+			commands = append(commands, &observedCommand{increment, observe})
+		}
+		leader.Replica().Propose(commands...)
+		require.Equal(t, commandCount, <-countAtNextTask)
+	})
 }
 
 // largeCommand is an increment that also writes a value of 400 KiB.

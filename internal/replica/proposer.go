@@ -94,7 +94,8 @@ func (p *proposer) prefetchCommands(commands []Command) {
 	defer p.executor.containPanic()
 	view := p.store.NewView()
 	defer view.Close()
-	for _, command := range commands {
+	for i, command := range commands {
+		prefetchGroupAt(PrefetchStep, commands, i, view)
 		command.Prefetch(view)
 	}
 }

@@ -66,22 +66,31 @@ func (s *snapshotSender) startSnapshotLocked(lead *leadership, replicaID uint64)
 
 // sendSnapshot completes header and sends the store's current content.
 func (s *snapshotSender) sendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader) error {
-	checkpoint, err := s.store.NewCheckpoint()
+	current := s.store.NewSnapshot()
+	err := describeSnapshot(ctx, header, current)
+	current.Close()
 	if err != nil {
 		return err
 	}
-	defer checkpoint.Close()
-	if err := ctx.Err(); err != nil {
-		return err // The checkpoint could include entries of a later term than header.Term.
+	// A follower usually sends the files, and the leader then needs no flush.
+	var checkpoint *storage.Checkpoint
+	var checkpointErr error
+	getCheckpoint := func() (*storage.Checkpoint, error) {
+		if checkpoint == nil && checkpointErr == nil {
+			if checkpoint, checkpointErr = s.store.NewCheckpoint(); checkpointErr == nil {
+				checkpointErr = describeSnapshot(ctx, header, &checkpoint.Snapshot)
+			}
+		}
+		return checkpoint, checkpointErr
 	}
-	header.Index, header.LogTerm = checkpoint.Applied()
-	header.Cell, err = ReadDescriptor(checkpoint)
-	if err != nil {
-		return err
-	}
+	defer func() {
+		if checkpoint != nil {
+			checkpoint.Close()
+		}
+	}()
 	for startTime := time.Now(); ; {
-		err := s.network.SendSnapshot(ctx, address, header, checkpoint)
-		isReusable := time.Since(startTime) < checkpointReuseDuration
+		err := s.network.SendSnapshot(ctx, address, header, getCheckpoint)
+		isReusable := checkpointErr == nil && time.Since(startTime) < checkpointReuseDuration
 		s.executor.runEvent(func() {
 			address, isReusable = s.outbox.getAddress(header.To), isReusable && s.log.firstIndex <= header.Index+1
 		})
@@ -92,4 +101,18 @@ func (s *snapshotSender) sendSnapshot(ctx context.Context, address string, heade
 			return err
 		}
 	}
+}
+
+// describeSnapshot sets the position and the descriptor of header to those of snapshot.
+func describeSnapshot(ctx context.Context, header *peerpb.SnapshotHeader, snapshot *storage.Snapshot) error {
+	if err := ctx.Err(); err != nil {
+		return err // The snapshot could include entries of a later term than header.Term.
+	}
+	descriptor, err := ReadDescriptor(snapshot)
+	if err != nil {
+		return err
+	}
+	header.Index, header.LogTerm = snapshot.Applied()
+	header.Cell = descriptor
+	return nil
 }

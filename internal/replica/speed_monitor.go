@@ -15,7 +15,7 @@ import (
 // transfers the leadership to a member whose call delay is much lower. See journal/slow-leaders.md.
 //
 // A member's queue delay counts against it as a successor. It is no part of the call delay,
-// because a leader's queue would follow the leadership. See journal/successor-with-backlog.md.
+// because a leader's queue would follow the leadership. See journal/bugs/successor-with-backlog.md.
 const (
 	// A delay is much higher than another if it exceeds slowFactor times that plus slowMargin.
 	slowFactor = 2

@@ -19,6 +19,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/rpc/indexservice"
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // slowRouterRate is the capacity of runWithSlowRouter in calls per second.
@@ -120,6 +121,39 @@ func TestBurstWaitsButALastingBacklogIsRefusedByItsHeaders(t *testing.T) {
 
 		load.calls.Wait()
 		require.EqualValues(t, burstSize+1, successCount.Load())
+	})
+}
+
+func measureLiveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// gRPC builds the stream and the context of a call before the router can refuse it, and keeps the context.
+func TestKnownIssueRefusedCallIsKeptUntilItsDeadline(t *testing.T) {
+	const refusalCount, minContextSize = 4000, 128
+	runWithSlowRouter(t, func(t *testing.T, router simulatedRouter) {
+		load := &openLoop{t: t, service: cellindexv1.NewIndexServiceClient(router.dialGRPC())}
+		var successCount atomic.Int64
+		for range 2 * slowRouterRate {
+			load.startCall(&successCount)
+		}
+		time.Sleep(1100 * time.Millisecond)
+
+		sizeBefore := measureLiveHeap()
+		for range refusalCount {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			_, err := load.service.GetObject(ctx, &cellindexv1.GetObjectRequest{Key: "k"})
+			cancel()
+			assertRefusal(t, err)
+		}
+		synctest.Wait()
+		keptSize := measureLiveHeap() - sizeBefore
+		t.Logf("%d bytes per refusal", keptSize/refusalCount)
+		knownissue.ExpectFailure(t, "router-overload-throughput", keptSize > refusalCount*minContextSize)
+		load.calls.Wait()
 	})
 }
 

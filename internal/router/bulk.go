@@ -130,3 +130,10 @@ func (s *bulkService) CancelImport(
 ) (*cellindexv1.CancelImportResponse, error) {
 	return forwardCall(ctx, request, s.getClient().CancelImport)
 }
+
+func (s *bulkService) RecordHandover(
+	ctx context.Context, request *cellindexv1.RecordHandoverRequest,
+) (*cellindexv1.RecordHandoverResponse, error) {
+	bulkcall.RestrictHandover(ctx, request)
+	return forwardCall(ctx, request, s.getClient().RecordHandover)
+}

@@ -143,10 +143,7 @@ func (e *effectsSummary) addBatch(batch kv.Batch) error {
 // writeBatch adds a valid batch to the memtable, and to the caches of state.
 func (s *Store) writeBatch(state *storeState, batch kv.Batch) {
 	s.active.Write(batch)
-	state.caches.rows.PrefetchUpdates(batch)
-	for operation := range batch.AllValid() {
-		state.caches.recordWrite(operation, state.applied.index)
-	}
+	state.caches.recordWrites(batch, state.applied.index)
 }
 
 // limitUnflushedSize starts a flush at each threshold, after the previous one

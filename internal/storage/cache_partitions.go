@@ -17,19 +17,18 @@ func (e *Engine) newCachePartitions(appliedIndex uint64) cachePartitions {
 	return cachePartitions{e.rows.NewPartition(), e.ranges.NewPartition(appliedIndex)}
 }
 
-// recordWrite must be called before index becomes readable. It ignores tables.
-func (c cachePartitions) recordWrite(write kv.Operation, index uint64) {
-	switch write.Kind {
-	case kv.OperationSet:
-		c.rows.Update(write.Key, index, rowcache.Row{Value: write.Value, Exists: true})
-		c.ranges.Set(write.Key, write.Value)
-	case kv.OperationDelete:
-		c.rows.Update(write.Key, index, rowcache.Row{})
-		c.ranges.Delete(write.Key)
-	case kv.OperationDeleteRange:
-		bounds := kv.Range{Start: write.Key, End: write.End}
-		c.rows.DeleteRange(bounds, index)
-		c.ranges.Invalidate(bounds)
+// recordWrites must be called before index becomes readable. It ignores tables.
+func (c cachePartitions) recordWrites(writes kv.Batch, index uint64) {
+	c.rows.Update(writes, index)
+	for write := range writes.AllValid() {
+		switch write.Kind {
+		case kv.OperationSet:
+			c.ranges.Set(write.Key, write.Value)
+		case kv.OperationDelete:
+			c.ranges.Delete(write.Key)
+		case kv.OperationDeleteRange:
+			c.ranges.Invalidate(kv.Range{Start: write.Key, End: write.End})
+		}
 	}
 }
 

@@ -41,7 +41,7 @@ func (s *Store) flushAppliedEntries(wait func(flushed <-chan struct{}) error) (e
 		}
 		s.runWithWriteLock(func() {
 			if s.unflushed.getLastFlush().isDone() {
-				s.startFlush()
+				s.startEarlyFlush(max(s.sizeUntilFlush, 0))
 				s.republishState()
 			}
 		})
@@ -67,7 +67,11 @@ func (s *Store) waitForLastFlush() error {
 
 // startFlush freezes the active memtable, if there is one. It requires the write lock, that the last
 // flush is done, and that the published state has every write of the memtable.
-func (s *Store) startFlush() {
+func (s *Store) startFlush() { s.startEarlyFlush(0) }
+
+// startEarlyFlush is startFlush for a memtable with space for unusedSize further bytes of effects. The next
+// memtable takes that much more before it is due, so the flush does not become urgent by being small.
+func (s *Store) startEarlyFlush(unusedSize int) {
 	if s.active == nil || s.health.getFailure() != nil {
 		return
 	}
@@ -76,7 +80,7 @@ func (s *Store) startFlush() {
 	s.haveTablesChanged.Store(true)
 	s.ingestions.recordFlush()
 	frozen, done := frozenMemtable{s.frozen.table.Acquire(), s.frozen.snapshot}, make(chan struct{})
-	s.unflushed.recordFlush(s.state.Load().applied.index, done)
+	s.unflushed.recordFlush(s.state.Load().applied.index, uint64(unusedSize), done)
 	memtableSize := s.memtables.size
 	s.background.Go(func() {
 		s.engine.config.Crashes.LabelGoroutine(s.directory)

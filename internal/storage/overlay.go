@@ -143,6 +143,9 @@ func (t *Transaction) DeleteRange(bounds kv.Range) {
 	}
 }
 
+// PrefetchKeys implements kv.Prefetcher.
+func (t *Transaction) PrefetchKeys(keys [][]byte) { t.getView().PrefetchKeys(keys) }
+
 // Get implements kv.Reader.
 func (t *Transaction) Get(key []byte) ([]byte, bool, error) {
 	hash := maphash.Bytes(t.overlay.seed, key)

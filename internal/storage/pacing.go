@@ -16,6 +16,9 @@ const (
 	tableBufferSize = 128 << 10
 	// pacedStepCount is the number of iterator steps between two reads of the clock.
 	pacedStepCount = 16
+	// A value counts as one more step per pacedStepSize bytes. The pacer would otherwise take the
+	// time for pacedStepCount large values for a wait, and not charge it.
+	pacedStepSize = 512
 	// flushCategory is how Pebble labels the tables of a flush.
 	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
@@ -52,11 +55,17 @@ func (i *pacedIterator) SeekGE(key []byte) bool {
 }
 
 func (i *pacedIterator) Next() bool {
-	i.stepCount++
-	if i.stepCount%pacedStepCount == 0 {
+	if i.stepCount++; i.stepCount >= pacedStepCount {
+		i.stepCount = 0
 		i.pacer.YieldIfDue()
 	}
 	return i.Iterator.Next()
+}
+
+func (i *pacedIterator) Value() []byte {
+	value := i.Iterator.Value()
+	i.stepCount += len(value) / pacedStepSize
+	return value
 }
 
 // pacedSourceFile charges the bytes that are read from it to scheduling.MaintenanceWork.

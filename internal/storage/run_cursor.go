@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/prefetch"
 )
 
 // maxAdjacentBlockCount ends the work of a runCursor before a scan needs the readahead of Pebble's iterator.
@@ -31,15 +32,31 @@ type runCursor struct {
 	block              indexedBlock
 	records            colblk.DataBlockIter
 	adjacentBlockCount int
+	// While isSeeking, the cursor has opened block, and finishMove must search it for seekKey.
+	isSeeking bool
+	seekKey   []byte
 }
 
-// seekGE requires a key that does not precede bounds.
-func (c *runCursor) seekGE(key []byte) {
-	c.adjacentBlockCount = 0
+// beginSeek requires a key that does not precede bounds, and retains it until finishMove. The block reaches
+// the CPU's caches meanwhile, so the caller should begin the seeks of all cursors first.
+func (c *runCursor) beginSeek(key []byte) {
+	c.adjacentBlockCount, c.isSeeking = 0, false
 	c.enterTable(c.run.search(key), key)
 }
 
-// enterTable moves to the first record from key on, in run[tableIndex] or a later table.
+// finishMove sets the state after beginSeek, enterTable or enterBlock.
+func (c *runCursor) finishMove() {
+	for c.isSeeking {
+		c.isSeeking = false
+		if record := c.records.SeekGE(c.seekKey, 0); record != nil {
+			c.setRecord(record.K.UserKey, record.InPlaceValue(), interpretKind(record.Kind()))
+		} else {
+			c.enterNextBlock()
+		}
+	}
+}
+
+// enterTable begins a move to the first record from key on, in run[tableIndex] or a later table.
 func (c *runCursor) enterTable(tableIndex int, key []byte) {
 	if tableIndex == len(c.run) || bytes.Compare(c.run[tableIndex].Start, c.bounds.End) >= 0 {
 		c.state = keyUnwritten
@@ -62,7 +79,7 @@ func (c *runCursor) enterTable(tableIndex int, key []byte) {
 	})
 }
 
-// enterBlock moves to the first record from key on, in the block that findBlock selects or a later one.
+// enterBlock begins a move to the first record from key on, in the block that findBlock selects or a later one.
 func (c *runCursor) enterBlock(key []byte, findBlock func(blockIndex) indexedBlock) {
 	var found indexedBlock
 	switch {
@@ -71,15 +88,13 @@ func (c *runCursor) enterBlock(key []byte, findBlock func(blockIndex) indexedBlo
 		c.state = keyUndecided
 	case found.Length == 0:
 		c.enterNextTable()
-	case found != c.block && c.table.openBlock(&c.records, found.Handle) != nil:
+	case found == c.block:
+		c.isSeeking, c.seekKey = true, key
+	case c.table.openBlock(&c.records, found.Handle) != nil:
 		c.state = keyUndecided
 	default:
-		c.block = found
-		if record := c.records.SeekGE(key, 0); record != nil {
-			c.setRecord(record.K.UserKey, record.InPlaceValue(), interpretKind(record.Kind()))
-		} else {
-			c.enterNextBlock()
-		}
+		prefetch.LoadBytes(c.records.Handle().BlockData())
+		c.block, c.isSeeking, c.seekKey = found, true, key
 	}
 }
 
@@ -101,6 +116,7 @@ func (c *runCursor) next() {
 	} else {
 		c.enterNextBlock()
 	}
+	c.finishMove()
 }
 
 func (c *runCursor) setRecord(key, value []byte, state lookupResult) {
@@ -118,5 +134,5 @@ func (c *runCursor) precedes(other *runCursor) bool {
 // close releases the block, and keeps only the memory for keys.
 func (c *runCursor) close() {
 	_ = c.records.Close() // It cannot fail.
-	c.run, c.table, c.value = nil, nil, nil
+	c.run, c.table, c.value, c.seekKey = nil, nil, nil, nil
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/vokara/cellindex/internal/base/prefetch"
 )
 
 // tableReaders shares one tableReader for each file among the tableSet values of a store.
@@ -119,6 +121,12 @@ func (r *tableReader) lookUpKey(key []byte, filterPriority metadataPriority) ([]
 		cache.recordMiss(&table.filter, filterPriority)
 	}
 	return value, result
+}
+
+func (r *tableReader) queueFilterLine(queue *prefetch.Queue, hash uint32) {
+	if table := r.opened.Load(); table != nil {
+		table.filter.useIfLoaded(func(filter []byte) { queue.AddBytes(locateFilterLine(filter, hash)) })
+	}
 }
 
 func (r *tableReader) recordIndexMiss(table *openedTable) {

@@ -66,8 +66,11 @@ func (s *tableScan) seekGE(key, limit []byte) pebble.IterValidityState {
 	}
 	s.position, s.isPassed, s.sorted = append(s.position[:0], key...), false, s.sorted[:0]
 	for i := range s.cursors {
+		s.cursors[i].beginSeek(s.position)
+	}
+	for i := range s.cursors {
 		cursor := &s.cursors[i]
-		cursor.seekGE(s.position)
+		cursor.finishMove()
 		if cursor.state == keyUndecided {
 			return s.continueWithIterator(limit)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/prefetch"
 )
 
 // lookupResult is what tables say about a key.
@@ -112,6 +113,16 @@ func (s *tableSet) lookUpKey(key []byte) ([]byte, lookupResult) {
 		}
 	}
 	return nil, keyUnwritten
+}
+
+// queueFilterLines adds the parts of the loaded filters that lookUpKey tests to queue.
+func (s *tableSet) queueFilterLines(queue *prefetch.Queue, key []byte) {
+	hash := hashForFilter(key)
+	for _, run := range s.runs {
+		if table := run.findTable(key); table != nil {
+			table.reader.queueFilterLine(queue, hash)
+		}
+	}
 }
 
 func (s *tableSet) release() {

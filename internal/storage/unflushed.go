@@ -18,6 +18,8 @@ type flushProgress struct{ size, index uint64 }
 // flushMark holds what is durable before and after one flush.
 type flushMark struct {
 	before, after flushProgress
+	// nextFlushSize is about the size of the effects that make the next flush due.
+	nextFlushSize uint64
 	done          <-chan struct{}
 }
 
@@ -37,9 +39,10 @@ func (c *unflushedCounter) start(flushedIndex uint64) {
 	c.lastFlush.Store(&flushMark{after: flushProgress{index: flushedIndex}, done: done})
 }
 
-// recordFlush requires that the last flush is done.
-func (c *unflushedCounter) recordFlush(appliedIndex uint64, done <-chan struct{}) {
-	c.lastFlush.Store(&flushMark{c.getLastFlush().after, flushProgress{c.appliedSize.Load(), appliedIndex}, done})
+// recordFlush requires that the last flush is done. unusedSize is what the memtable could still have taken.
+func (c *unflushedCounter) recordFlush(appliedIndex, unusedSize uint64, done <-chan struct{}) {
+	before, after := c.getLastFlush().after, flushProgress{c.appliedSize.Load(), appliedIndex}
+	c.lastFlush.Store(&flushMark{before, after, after.size - before.size + unusedSize, done})
 }
 
 func (c *unflushedCounter) getLastFlush() *flushMark { return c.lastFlush.Load() }
@@ -61,7 +64,7 @@ func (c *unflushedCounter) getFlushUrgency() float64 {
 	if c.isAwaited.Load() {
 		return 1
 	}
-	return 2 * float64(c.appliedSize.Load()-mark.after.size) / float64(max(mark.after.size-mark.before.size, 1))
+	return 2 * float64(c.appliedSize.Load()-mark.after.size) / float64(max(mark.nextFlushSize, 1))
 }
 
 // UnflushedSize returns the bytes of effects that a restart would replay. It does not block.

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/prefetch"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage/memtable"
 	"github.com/vokara/cellindex/internal/storage/rangecache"
@@ -66,6 +67,21 @@ func (v *View) Get(key []byte) ([]byte, bool, error) {
 		rows.Fill(key, version, rowcache.Row{Value: value, Exists: found})
 	}
 	return value, found, err
+}
+
+// PrefetchKeys implements kv.Prefetcher.
+func (v *View) PrefetchKeys(keys [][]byte) {
+	if v.err != nil || v.state.caches.rows == nil || v.state.sources.tables == nil || v.pacer != nil {
+		return
+	}
+	var queue prefetch.Queue
+	for _, key := range v.state.caches.rows.PrefetchRows(keys) {
+		for i := range v.state.memtables {
+			v.state.memtables[i].QueueSlot(&queue, key)
+		}
+		v.state.sources.tables.queueFilterLines(&queue, key)
+	}
+	queue.Flush()
 }
 
 func (v *View) getUncached(key []byte) ([]byte, bool, error) {

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// docs/guarantees.md assumes that only one copy of a region can write to its backup store, because
+// docs/reference/guarantees.md assumes that only one copy of a region can write to its backup store, because
 // this copy cannot be told from a restart of the original.
 func TestCopyOfWholeDisksContinuesTheBackupOfAStoppedOriginal(t *testing.T) {
 	t.Parallel()

@@ -45,7 +45,8 @@ func TestBackupReplacesASurvivorThatReferencesFreedLocations(t *testing.T) {
 	f.waitForDelivery(bucket, "freed")
 
 	f.requireFailure(3, "has released garbage that is newer than the state", f.loseMajority(survivor, lostVoters)...)
-	require.Contains(t, f.RunCLI("cell", "recover", lostCell.String()).Stdout, " --accept-freed-locations --discard=")
+	require.Regexp(t, `--from \S+ --discard=\S+\s+Add --accept-freed-locations if`,
+		f.RunCLI("cell", "recover", lostCell.String()).Stdout)
 	f.restoreCell(lostCell)
 	request := &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: "key"}
 	response, err := f.client.GetObject(t.Context(), request)

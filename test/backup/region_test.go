@@ -44,6 +44,7 @@ func TestRestoredRegionHasANewIdentityAndWithholdsGarbage(t *testing.T) {
 	restoreTarget.RequireCLI("backup", "verify")
 	production.RequireCLI("backup", "verify")
 	require.NotContains(t, restoreTarget.RequireCLI("garbage", "resume", "--confirm"), "paused")
+	restoreTarget.RequireCLI("backup", "verify")
 	sourceID := production.fetchBackupStatus().RegionId
 	require.ErrorContains(t, tryRegionRestore(t, store.url, "--backup-region", sourceID), "has retired its backup")
 }

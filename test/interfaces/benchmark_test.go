@@ -1,6 +1,6 @@
 // Package interfaces times every call through the Go client, unary gRPC, JSON and
 // the CLI, on data that the standard workload does not have. See
-// docs/scenarios.md for the method, and docs/performance.md for the results.
+// docs/contributing/scenarios.md for the method, and docs/reference/performance.md for the results.
 //
 //	go test ./test/interfaces -run '^$' -bench . -timeout 1h
 package interfaces

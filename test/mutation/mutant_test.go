@@ -1,5 +1,5 @@
 // Package mutation tests the tests. Each mutant in testdata breaks one safety rule,
-// and names the check that must then fail. See docs/development.md.
+// and names the check that must then fail. See docs/contributing/development.md.
 package mutation
 
 import (

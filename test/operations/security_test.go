@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -61,6 +62,11 @@ func TestSecureRegion(t *testing.T) {
 	t.Run("metrics", region.testMetrics)
 	t.Run("account locate", region.testAccountLocate)
 	t.Run("routing map", region.testRoutingMapContent)
+	t.Run("command without a certificate", func(t *testing.T) {
+		require.Contains(t, region.RunCLI("status", "--certs-dir=").Stderr, "--certs-dir is required")
+		require.Contains(t, region.RunCLI("init", "--cells=2", "--certs-dir=", "--wait-timeout=3s").Stderr,
+			"--certs-dir is required")
+	})
 }
 
 // listExpectedRoles states the policy independently of the table that enforces it.
@@ -126,7 +132,7 @@ func (r *secureRegion) testRPCRoles(t *testing.T) {
 }
 
 func (r *secureRegion) testBulkAccountLimit(t *testing.T) {
-	identity := security.Identity{Name: "limited", Role: security.RoleFrontend, Accounts: []string{"own"}}
+	identity := security.Identity{Name: "limited", Role: security.RoleFrontend, Accounts: []string{"own", "second"}}
 	directory, err := r.IssueCertificate(identity)
 	require.NoError(t, err)
 	for _, command := range [][]string{{"bucket", "import", "--confirm-count=0"}, {"bucket", "export"}} {
@@ -150,6 +156,25 @@ func (r *secureRegion) testBulkAccountLimit(t *testing.T) {
 		require.NoError(t, stream.SendMsg(&cellindexv1.CancelImportRequest{Account: "other", Bucket: "photos"}))
 		require.ErrorContains(t, stream.RecvMsg(&emptypb.Empty{}), "is limited to accounts", methods.Get(i).Name())
 	}
+
+	// Neither a router nor a node lists its handovers.
+	direct, err := grpc.NewClient(r.Nodes[0].Address,
+		grpc.WithTransportCredentials(credentials.NewTLS(limited.ClientConfig())))
+	require.NoError(t, err)
+	defer direct.Close()
+	for account, server := range map[string]*grpc.ClientConn{"own": connection, "second": direct} {
+		_, err := cellindexv1.NewBulkServiceClient(server).RecordHandover(t.Context(),
+			&cellindexv1.RecordHandoverRequest{
+				Account: account, Bucket: "photos", DemotionCount: 1, HistoryIds: []uint64{0},
+			})
+		require.NoError(t, err)
+	}
+	require.Contains(t, r.RunCLI("bucket", "confirm-owners").Stderr, "--confirm")
+	var confirmed cellindexv1.UpdateRetentionResponse
+	output := r.RequireCLI("bucket", "confirm-owners", "--confirm", "--output", "json")
+	require.NoError(t, protojson.Unmarshal([]byte(output), &confirmed))
+	require.Empty(t, confirmed.Settings.Handovers.Listed)
+	require.Len(t, confirmed.Settings.Handovers.Unlisted, 2)
 }
 
 func (r *secureRegion) fetchPage(

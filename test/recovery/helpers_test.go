@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -20,14 +21,16 @@ func wipeNodes(t *testing.T, region *devtest.Region, nodes ...*devcluster.Proces
 	require.NoError(t, region.WipeNodes(ctx, nodes...))
 }
 
-// getPrintedCommand runs a recovery without --discard, and returns the arguments of the command in its plan.
+// getPrintedCommand runs a recovery without --discard, and returns the arguments of the command in its plan,
+// followed by the flag for unverified or freed locations if the plan asks for one.
 func getPrintedCommand(t *testing.T, region *devtest.Region, arguments ...string) []string {
 	plan := region.RunCLI(arguments...)
 	require.Equal(t, 3, plan.ExitCode, plan.Stderr)
 	_, command, found := strings.Cut(plan.Stdout, "  cellindex ")
 	require.True(t, found, plan.Stderr)
-	command, _, _ = strings.Cut(command, "\n")
-	return strings.Fields(command)
+	command, decisions, _ := strings.Cut(command, "\n")
+	require.NotContains(t, command, "--accept")
+	return append(strings.Fields(command), regexp.MustCompile(`--accept-\w+-locations`).FindAllString(decisions, 1)...)
 }
 
 func readAuditLogs(t *testing.T, region *devtest.Region) string {

@@ -1,4 +1,4 @@
-// Package recovery_test runs the procedures of docs/recovery.md on real processes.
+// Package recovery_test runs the procedures of docs/operating/recovery.md on real processes.
 package recovery_test
 
 import (
@@ -22,6 +22,8 @@ func TestOperatorRecoversACellWithThePrintedCommand(t *testing.T) {
 	t.Parallel()
 	layout := devcluster.Layout{CellCount: 1, GarbageGracePeriod: time.Hour}
 	region := devtest.Start(t, devcluster.Config{Layout: layout, TLS: true})
+	// A new cell stores its protocol version with its first proposal, which only the next entry shows as committed.
+	region.RequireCLI("cell", "scrub", "cell-001")
 	region.RequireCLI("bucket", "create", "acme/photos")
 	region.RequireCLI("cell", "scrub", "cell-001")
 	refusal := region.RunCLI("cell", "recover", "cell-001", "--discard", "node-2,node-3")

@@ -255,7 +255,7 @@ func TestCommandsRefuseASecondOwner(t *testing.T) {
 	require.Contains(t, source.RunCLI("object", "get", bucketName+"/k").Stderr, "does not exist")
 }
 
-// These are the steps of docs/bucket-replication.md.
+// These are the steps of docs/using/bucket-replication.md.
 func TestMigrationFromAnotherIndexIntoASplitBucket(t *testing.T) {
 	t.Parallel()
 	region, ctx := devtest.Start(t, devcluster.Config{}), t.Context()
@@ -300,4 +300,48 @@ func TestMigrationFromAnotherIndexIntoASplitBucket(t *testing.T) {
 		ids = append(ids, version.VersionId)
 	}
 	require.Equal(t, []string{written.VersionId, "Z2", "Z1", "Z0"}, ids)
+}
+
+func TestRecoveredFormerSourceIsNoOwner(t *testing.T) {
+	t.Parallel()
+	p := startRegions(t, 1)
+	source, destination := p.regions[0], p.regions[1]
+	source.RequireCLI("automation", "pause")
+	source.RequireCLI("bucket", "create", bucketName)
+	source.RequireCLI("object", "put", bucketName+"/k", "--location", "shared")
+	cell := source.WaitForCell(1)
+	staleIndex := slices.IndexFunc(cell.Voters, func(name string) bool { return name != cell.Leader })
+	stale, lostNames := source.FindNode(cell.Voters[staleIndex]), slices.Delete(cell.Voters, staleIndex, staleIndex+1)
+	// Without the other follower, a write commits only after the stale one has stored it and all before it.
+	otherFollower := source.FindNode(lostNames[slices.IndexFunc(lostNames, func(name string) bool {
+		return name != cell.Leader
+	})])
+	otherFollower.Kill()
+	source.RequireCLI("object", "put", bucketName+"/l", "--location", "other")
+	require.NoError(t, otherFollower.Start())
+	stale.Kill()
+	source.RequireCLI(p.buildCommand("--cutover")...)
+	for _, name := range lostNames {
+		source.FindNode(name).Kill()
+		require.NoError(t, os.RemoveAll(source.FindNode(name).DataDirectory))
+	}
+	for _, name := range append(lostNames, stale.Name) {
+		require.NoError(t, source.FindNode(name).Start())
+	}
+	source.WaitUntil(func(*cellindexv1.RegionStatus) bool {
+		return source.RunCLI("cell", "recover", "cell-001", "--discard", strings.Join(lostNames, ","),
+			"--keep-uncommitted", "--accept-freed-locations").ExitCode == 0
+	})
+	source.WaitForCell(1)
+
+	source.RequireCLI("object", "get", bucketName+"/k")
+	for _, refused := range [][]string{
+		{"object", "delete", bucketName + "/k"}, {"bucket", "promote", bucketName}, p.buildCommand("--overwrite"),
+	} {
+		require.Contains(t, source.RunCLI(refused...).Stderr, "can have lost a demotion")
+	}
+	destination.RequireCLI("object", "put", bucketName+"/later", "--location", "later")
+	slices.Reverse(p.regions[:])
+	destination.RequireCLI(p.buildCommand("--overwrite", "--cutover")...)
+	source.RequireCLI("object", "delete", bucketName+"/later")
 }

@@ -12,7 +12,7 @@ import (
 
 const module = "github.com/vokara/cellindex/"
 
-// groups lists the package groups of docs/architecture.md from the top down.
+// groups lists the package groups of docs/design/architecture.md from the top down.
 var groups = []string{
 	"cmd", "internal/cli", "internal/testing", "internal/router", "internal/node", "client", "internal/control",
 	"internal/cell", "internal/replica", "internal/storage", "internal/rpc", "internal/base", "api",

@@ -59,6 +59,7 @@ type RetentionSettings struct {
 	// The bucket restores that were unfinished when this region was restored, or when backup_url changed.
 	InheritedRestores []*InheritedRestore `protobuf:"bytes,65,rep,name=inherited_restores,json=inheritedRestores,proto3" json:"inherited_restores,omitempty"`
 	ChangeFeed        *ChangeFeedSettings `protobuf:"bytes,90,opt,name=change_feed,json=changeFeed,proto3" json:"change_feed,omitempty"`
+	Handovers         *Handovers          `protobuf:"bytes,91,opt,name=handovers,proto3" json:"handovers,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -226,6 +227,203 @@ func (x *RetentionSettings) GetChangeFeed() *ChangeFeedSettings {
 	return nil
 }
 
+func (x *RetentionSettings) GetHandovers() *Handovers {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+// Handovers records outside the cells which buckets have passed their locations to another owner.
+type Handovers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by bucket_hash.
+	Listed []*Handover `protobuf:"bytes,1,rep,name=listed,proto3" json:"listed,omitempty"`
+	// The accounts with a handover that listed lacks, sorted by name. After a recovery, each of their buckets in the
+	// recovered spans counts as having lost a demotion, until UpdateRetentionRequest.confirm_owners.
+	Unlisted []*UnlistedHandovers `protobuf:"bytes,3,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// UnlistedHandovers.epoch for all other accounts, once one has not fitted into unlisted. Otherwise 0.
+	OtherAccountsEpoch uint64 `protobuf:"varint,4,opt,name=other_accounts_epoch,json=otherAccountsEpoch,proto3" json:"other_accounts_epoch,omitempty"`
+	// The highest of those epochs. A recovery stores it in its spans.
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handovers) Reset() {
+	*x = Handovers{}
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handovers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handovers) ProtoMessage() {}
+
+func (x *Handovers) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handovers.ProtoReflect.Descriptor instead.
+func (*Handovers) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Handovers) GetListed() []*Handover {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *Handovers) GetUnlisted() []*UnlistedHandovers {
+	if x != nil {
+		return x.Unlisted
+	}
+	return nil
+}
+
+func (x *Handovers) GetOtherAccountsEpoch() uint64 {
+	if x != nil {
+		return x.OtherAccountsEpoch
+	}
+	return 0
+}
+
+func (x *Handovers) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// UnlistedHandovers stands for any number of handovers of one account.
+type UnlistedHandovers struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// A span that was recovered in this Handovers.epoch or a later one can have lost a demotion.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlistedHandovers) Reset() {
+	*x = UnlistedHandovers{}
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlistedHandovers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlistedHandovers) ProtoMessage() {}
+
+func (x *UnlistedHandovers) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlistedHandovers.ProtoReflect.Descriptor instead.
+func (*UnlistedHandovers) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UnlistedHandovers) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *UnlistedHandovers) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// Handover is the latest RecordHandoverRequest of one bucket name.
+type Handover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last 8 bytes of its routing key.
+	BucketHash    uint64   `protobuf:"fixed64,1,opt,name=bucket_hash,json=bucketHash,proto3" json:"bucket_hash,omitempty"`
+	DemotionCount uint64   `protobuf:"varint,2,opt,name=demotion_count,json=demotionCount,proto3" json:"demotion_count,omitempty"`
+	HistoryIds    []uint64 `protobuf:"varint,3,rep,packed,name=history_ids,json=historyIds,proto3" json:"history_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Handover) GetBucketHash() uint64 {
+	if x != nil {
+		return x.BucketHash
+	}
+	return 0
+}
+
+func (x *Handover) GetDemotionCount() uint64 {
+	if x != nil {
+		return x.DemotionCount
+	}
+	return 0
+}
+
+func (x *Handover) GetHistoryIds() []uint64 {
+	if x != nil {
+		return x.HistoryIds
+	}
+	return nil
+}
+
 // ChangeFeedSettings apply to the change feeds of all buckets.
 type ChangeFeedSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -241,7 +439,7 @@ type ChangeFeedSettings struct {
 
 func (x *ChangeFeedSettings) Reset() {
 	*x = ChangeFeedSettings{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +451,7 @@ func (x *ChangeFeedSettings) String() string {
 func (*ChangeFeedSettings) ProtoMessage() {}
 
 func (x *ChangeFeedSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +464,7 @@ func (x *ChangeFeedSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeFeedSettings.ProtoReflect.Descriptor instead.
 func (*ChangeFeedSettings) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{1}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeFeedSettings) GetEnabledByDefault() bool {
@@ -303,7 +501,7 @@ type InheritedRestore struct {
 
 func (x *InheritedRestore) Reset() {
 	*x = InheritedRestore{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +513,7 @@ func (x *InheritedRestore) String() string {
 func (*InheritedRestore) ProtoMessage() {}
 
 func (x *InheritedRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +526,7 @@ func (x *InheritedRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritedRestore.ProtoReflect.Descriptor instead.
 func (*InheritedRestore) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InheritedRestore) GetRoutingKey() []byte {
@@ -364,7 +562,7 @@ type ReplacedBackup struct {
 
 func (x *ReplacedBackup) Reset() {
 	*x = ReplacedBackup{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +574,7 @@ func (x *ReplacedBackup) String() string {
 func (*ReplacedBackup) ProtoMessage() {}
 
 func (x *ReplacedBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +587,7 @@ func (x *ReplacedBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedBackup.ProtoReflect.Descriptor instead.
 func (*ReplacedBackup) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplacedBackup) GetEnableTime() *timestamppb.Timestamp {
@@ -424,7 +622,7 @@ type SettingRevisions struct {
 
 func (x *SettingRevisions) Reset() {
 	*x = SettingRevisions{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +634,7 @@ func (x *SettingRevisions) String() string {
 func (*SettingRevisions) ProtoMessage() {}
 
 func (x *SettingRevisions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +647,7 @@ func (x *SettingRevisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingRevisions.ProtoReflect.Descriptor instead.
 func (*SettingRevisions) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SettingRevisions) GetBackupUrl() uint64 {
@@ -513,7 +711,7 @@ type SourceBackup struct {
 
 func (x *SourceBackup) Reset() {
 	*x = SourceBackup{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +723,7 @@ func (x *SourceBackup) String() string {
 func (*SourceBackup) ProtoMessage() {}
 
 func (x *SourceBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +736,7 @@ func (x *SourceBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceBackup.ProtoReflect.Descriptor instead.
 func (*SourceBackup) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SourceBackup) GetRegionId() string {
@@ -571,6 +769,8 @@ type UpdateRetentionRequest struct {
 	GarbagePaused      *bool                  `protobuf:"varint,4,opt,name=garbage_paused,json=garbagePaused,proto3,oneof" json:"garbage_paused,omitempty"`
 	UploadInterval     *durationpb.Duration   `protobuf:"bytes,40,opt,name=upload_interval,json=uploadInterval,proto3" json:"upload_interval,omitempty"`
 	ChangeFeed         *ChangeFeedSettings    `protobuf:"bytes,90,opt,name=change_feed,json=changeFeed,proto3" json:"change_feed,omitempty"`
+	// States that no bucket has lost the demotion of an unlisted handover in any recovery so far.
+	ConfirmOwners bool `protobuf:"varint,91,opt,name=confirm_owners,json=confirmOwners,proto3" json:"confirm_owners,omitempty"`
 	// Required to resume garbage while source_region_id is set.
 	SourceRegionRetired bool `protobuf:"varint,5,opt,name=source_region_retired,json=sourceRegionRetired,proto3" json:"source_region_retired,omitempty"`
 	// Required if the update has losses. The refusal has a RetentionPlan as its detail.
@@ -587,7 +787,7 @@ type UpdateRetentionRequest struct {
 
 func (x *UpdateRetentionRequest) Reset() {
 	*x = UpdateRetentionRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +799,7 @@ func (x *UpdateRetentionRequest) String() string {
 func (*UpdateRetentionRequest) ProtoMessage() {}
 
 func (x *UpdateRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +812,7 @@ func (x *UpdateRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateRetentionRequest) GetBackupUrl() string {
@@ -655,6 +855,13 @@ func (x *UpdateRetentionRequest) GetChangeFeed() *ChangeFeedSettings {
 		return x.ChangeFeed
 	}
 	return nil
+}
+
+func (x *UpdateRetentionRequest) GetConfirmOwners() bool {
+	if x != nil {
+		return x.ConfirmOwners
+	}
+	return false
 }
 
 func (x *UpdateRetentionRequest) GetSourceRegionRetired() bool {
@@ -705,7 +912,7 @@ type RetentionPlan struct {
 
 func (x *RetentionPlan) Reset() {
 	*x = RetentionPlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +924,7 @@ func (x *RetentionPlan) String() string {
 func (*RetentionPlan) ProtoMessage() {}
 
 func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +937,7 @@ func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionPlan.ProtoReflect.Descriptor instead.
 func (*RetentionPlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RetentionPlan) GetCurrent() *RetentionSettings {
@@ -765,7 +972,7 @@ type UpdateRetentionResponse struct {
 
 func (x *UpdateRetentionResponse) Reset() {
 	*x = UpdateRetentionResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +984,7 @@ func (x *UpdateRetentionResponse) String() string {
 func (*UpdateRetentionResponse) ProtoMessage() {}
 
 func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +997,7 @@ func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionResponse.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateRetentionResponse) GetSettings() *RetentionSettings {
@@ -815,7 +1022,7 @@ type GetBackupStatusRequest struct {
 
 func (x *GetBackupStatusRequest) Reset() {
 	*x = GetBackupStatusRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +1034,7 @@ func (x *GetBackupStatusRequest) String() string {
 func (*GetBackupStatusRequest) ProtoMessage() {}
 
 func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +1047,7 @@ func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 type BackupStatus struct {
@@ -857,7 +1064,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1076,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1089,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupStatus) GetRegionId() string {
@@ -935,7 +1142,7 @@ type CellBackupStatus struct {
 
 func (x *CellBackupStatus) Reset() {
 	*x = CellBackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1154,7 @@ func (x *CellBackupStatus) String() string {
 func (*CellBackupStatus) ProtoMessage() {}
 
 func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1167,7 @@ func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellBackupStatus.ProtoReflect.Descriptor instead.
 func (*CellBackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CellBackupStatus) GetCell() string {
@@ -1040,7 +1247,7 @@ type RestoreCellRequest struct {
 
 func (x *RestoreCellRequest) Reset() {
 	*x = RestoreCellRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1259,7 @@ func (x *RestoreCellRequest) String() string {
 func (*RestoreCellRequest) ProtoMessage() {}
 
 func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1272,7 @@ func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreCellRequest) GetCell() string {
@@ -1127,7 +1334,7 @@ type AllocateRestoreIDRequest struct {
 
 func (x *AllocateRestoreIDRequest) Reset() {
 	*x = AllocateRestoreIDRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1346,7 @@ func (x *AllocateRestoreIDRequest) String() string {
 func (*AllocateRestoreIDRequest) ProtoMessage() {}
 
 func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1359,7 @@ func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRestoreIDRequest.ProtoReflect.Descriptor instead.
 func (*AllocateRestoreIDRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AllocateRestoreIDRequest) GetAccount() string {
@@ -1178,7 +1385,7 @@ type AllocateRestoreIDResponse struct {
 
 func (x *AllocateRestoreIDResponse) Reset() {
 	*x = AllocateRestoreIDResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1397,7 @@ func (x *AllocateRestoreIDResponse) String() string {
 func (*AllocateRestoreIDResponse) ProtoMessage() {}
 
 func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1410,7 @@ func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRestoreIDResponse.ProtoReflect.Descriptor instead.
 func (*AllocateRestoreIDResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AllocateRestoreIDResponse) GetRestoreId() int64 {
@@ -1234,7 +1441,7 @@ type RestoreBucketRequest struct {
 
 func (x *RestoreBucketRequest) Reset() {
 	*x = RestoreBucketRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1453,7 @@ func (x *RestoreBucketRequest) String() string {
 func (*RestoreBucketRequest) ProtoMessage() {}
 
 func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1466,7 @@ func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RestoreBucketRequest) GetAccount() string {
@@ -1334,7 +1541,7 @@ type BucketRestorePlan struct {
 
 func (x *BucketRestorePlan) Reset() {
 	*x = BucketRestorePlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1553,7 @@ func (x *BucketRestorePlan) String() string {
 func (*BucketRestorePlan) ProtoMessage() {}
 
 func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1566,7 @@ func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketRestorePlan.ProtoReflect.Descriptor instead.
 func (*BucketRestorePlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{16}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BucketRestorePlan) GetRestoredVersionCount() int64 {
@@ -1401,7 +1608,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x85\t\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbc\t\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rcontrol_epoch\x18D \x01(\x04R\fcontrolEpoch\x12\x1d\n" +
@@ -1423,7 +1630,22 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x10replaced_backups\x18? \x03(\v2\x1c.cellindex.v1.ReplacedBackupR\x0freplacedBackups\x12M\n" +
 	"\x12inherited_restores\x18A \x03(\v2\x1e.cellindex.v1.InheritedRestoreR\x11inheritedRestores\x12A\n" +
 	"\vchange_feed\x18Z \x01(\v2 .cellindex.v1.ChangeFeedSettingsR\n" +
-	"changeFeedJ\x04\b@\x10AJ\x04\bB\x10CJ\x04\bC\x10DJ\x04\bP\x10Q\"\xd5\x01\n" +
+	"changeFeed\x125\n" +
+	"\thandovers\x18[ \x01(\v2\x17.cellindex.v1.HandoversR\thandoversJ\x04\b@\x10AJ\x04\bB\x10CJ\x04\bC\x10DJ\x04\bP\x10Q\"\xc6\x01\n" +
+	"\tHandovers\x12.\n" +
+	"\x06listed\x18\x01 \x03(\v2\x16.cellindex.v1.HandoverR\x06listed\x12;\n" +
+	"\bunlisted\x18\x03 \x03(\v2\x1f.cellindex.v1.UnlistedHandoversR\bunlisted\x120\n" +
+	"\x14other_accounts_epoch\x18\x04 \x01(\x04R\x12otherAccountsEpoch\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epochJ\x04\b\x02\x10\x03\"C\n" +
+	"\x11UnlistedHandovers\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"s\n" +
+	"\bHandover\x12\x1f\n" +
+	"\vbucket_hash\x18\x01 \x01(\x06R\n" +
+	"bucketHash\x12%\n" +
+	"\x0edemotion_count\x18\x02 \x01(\x04R\rdemotionCount\x12\x1f\n" +
+	"\vhistory_ids\x18\x03 \x03(\x04R\n" +
+	"historyIds\"\xd5\x01\n" +
 	"\x12ChangeFeedSettings\x121\n" +
 	"\x12enabled_by_default\x18\x01 \x01(\bH\x00R\x10enabledByDefault\x88\x01\x01\x127\n" +
 	"\tretention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretention\x12)\n" +
@@ -1451,7 +1673,7 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\fSourceBackup\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x127\n" +
-	"\tcopy_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bcopyTime\"\x8d\x05\n" +
+	"\tcopy_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bcopyTime\"\xb4\x05\n" +
 	"\x16UpdateRetentionRequest\x12\"\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tH\x00R\tbackupUrl\x88\x01\x01\x12@\n" +
@@ -1460,7 +1682,8 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x0egarbage_paused\x18\x04 \x01(\bH\x01R\rgarbagePaused\x88\x01\x01\x12B\n" +
 	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x12A\n" +
 	"\vchange_feed\x18Z \x01(\v2 .cellindex.v1.ChangeFeedSettingsR\n" +
-	"changeFeed\x122\n" +
+	"changeFeed\x12%\n" +
+	"\x0econfirm_owners\x18[ \x01(\bR\rconfirmOwners\x122\n" +
 	"\x15source_region_retired\x18\x05 \x01(\bR\x13sourceRegionRetired\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12#\n" +
 	"\rabandon_store\x18\x15 \x01(\bR\fabandonStore\x124\n" +
@@ -1539,75 +1762,81 @@ func file_api_cellindex_v1_backup_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_backup_proto_rawDescData
 }
 
-var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_cellindex_v1_backup_proto_goTypes = []any{
 	(*RetentionSettings)(nil),         // 0: cellindex.v1.RetentionSettings
-	(*ChangeFeedSettings)(nil),        // 1: cellindex.v1.ChangeFeedSettings
-	(*InheritedRestore)(nil),          // 2: cellindex.v1.InheritedRestore
-	(*ReplacedBackup)(nil),            // 3: cellindex.v1.ReplacedBackup
-	(*SettingRevisions)(nil),          // 4: cellindex.v1.SettingRevisions
-	(*SourceBackup)(nil),              // 5: cellindex.v1.SourceBackup
-	(*UpdateRetentionRequest)(nil),    // 6: cellindex.v1.UpdateRetentionRequest
-	(*RetentionPlan)(nil),             // 7: cellindex.v1.RetentionPlan
-	(*UpdateRetentionResponse)(nil),   // 8: cellindex.v1.UpdateRetentionResponse
-	(*GetBackupStatusRequest)(nil),    // 9: cellindex.v1.GetBackupStatusRequest
-	(*BackupStatus)(nil),              // 10: cellindex.v1.BackupStatus
-	(*CellBackupStatus)(nil),          // 11: cellindex.v1.CellBackupStatus
-	(*RestoreCellRequest)(nil),        // 12: cellindex.v1.RestoreCellRequest
-	(*AllocateRestoreIDRequest)(nil),  // 13: cellindex.v1.AllocateRestoreIDRequest
-	(*AllocateRestoreIDResponse)(nil), // 14: cellindex.v1.AllocateRestoreIDResponse
-	(*RestoreBucketRequest)(nil),      // 15: cellindex.v1.RestoreBucketRequest
-	(*BucketRestorePlan)(nil),         // 16: cellindex.v1.BucketRestorePlan
-	(*durationpb.Duration)(nil),       // 17: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 18: google.protobuf.Timestamp
-	(*CellRecoveryPlan)(nil),          // 19: cellindex.v1.CellRecoveryPlan
+	(*Handovers)(nil),                 // 1: cellindex.v1.Handovers
+	(*UnlistedHandovers)(nil),         // 2: cellindex.v1.UnlistedHandovers
+	(*Handover)(nil),                  // 3: cellindex.v1.Handover
+	(*ChangeFeedSettings)(nil),        // 4: cellindex.v1.ChangeFeedSettings
+	(*InheritedRestore)(nil),          // 5: cellindex.v1.InheritedRestore
+	(*ReplacedBackup)(nil),            // 6: cellindex.v1.ReplacedBackup
+	(*SettingRevisions)(nil),          // 7: cellindex.v1.SettingRevisions
+	(*SourceBackup)(nil),              // 8: cellindex.v1.SourceBackup
+	(*UpdateRetentionRequest)(nil),    // 9: cellindex.v1.UpdateRetentionRequest
+	(*RetentionPlan)(nil),             // 10: cellindex.v1.RetentionPlan
+	(*UpdateRetentionResponse)(nil),   // 11: cellindex.v1.UpdateRetentionResponse
+	(*GetBackupStatusRequest)(nil),    // 12: cellindex.v1.GetBackupStatusRequest
+	(*BackupStatus)(nil),              // 13: cellindex.v1.BackupStatus
+	(*CellBackupStatus)(nil),          // 14: cellindex.v1.CellBackupStatus
+	(*RestoreCellRequest)(nil),        // 15: cellindex.v1.RestoreCellRequest
+	(*AllocateRestoreIDRequest)(nil),  // 16: cellindex.v1.AllocateRestoreIDRequest
+	(*AllocateRestoreIDResponse)(nil), // 17: cellindex.v1.AllocateRestoreIDResponse
+	(*RestoreBucketRequest)(nil),      // 18: cellindex.v1.RestoreBucketRequest
+	(*BucketRestorePlan)(nil),         // 19: cellindex.v1.BucketRestorePlan
+	(*durationpb.Duration)(nil),       // 20: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 21: google.protobuf.Timestamp
+	(*CellRecoveryPlan)(nil),          // 22: cellindex.v1.CellRecoveryPlan
 }
 var file_api_cellindex_v1_backup_proto_depIdxs = []int32{
-	17, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
-	18, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
-	17, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
-	18, // 3: cellindex.v1.RetentionSettings.source_copy_time:type_name -> google.protobuf.Timestamp
-	5,  // 4: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
-	18, // 5: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
-	17, // 6: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
-	4,  // 7: cellindex.v1.RetentionSettings.setting_revisions:type_name -> cellindex.v1.SettingRevisions
-	3,  // 8: cellindex.v1.RetentionSettings.replaced_backups:type_name -> cellindex.v1.ReplacedBackup
-	2,  // 9: cellindex.v1.RetentionSettings.inherited_restores:type_name -> cellindex.v1.InheritedRestore
-	1,  // 10: cellindex.v1.RetentionSettings.change_feed:type_name -> cellindex.v1.ChangeFeedSettings
-	17, // 11: cellindex.v1.ChangeFeedSettings.retention:type_name -> google.protobuf.Duration
-	18, // 12: cellindex.v1.InheritedRestore.time:type_name -> google.protobuf.Timestamp
-	18, // 13: cellindex.v1.ReplacedBackup.enable_time:type_name -> google.protobuf.Timestamp
-	18, // 14: cellindex.v1.SourceBackup.copy_time:type_name -> google.protobuf.Timestamp
-	17, // 15: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
-	17, // 16: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
-	17, // 17: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
-	1,  // 18: cellindex.v1.UpdateRetentionRequest.change_feed:type_name -> cellindex.v1.ChangeFeedSettings
-	0,  // 19: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
-	0,  // 20: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
-	0,  // 21: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
-	0,  // 22: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
-	11, // 23: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
-	18, // 24: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
-	18, // 25: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
-	17, // 26: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
-	17, // 27: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
-	18, // 28: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
-	18, // 29: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
-	9,  // 30: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
-	6,  // 31: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	12, // 32: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
-	13, // 33: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
-	15, // 34: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
-	10, // 35: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
-	8,  // 36: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	19, // 37: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
-	14, // 38: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	16, // 39: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	35, // [35:40] is the sub-list for method output_type
-	30, // [30:35] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
+	21, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
+	20, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
+	21, // 3: cellindex.v1.RetentionSettings.source_copy_time:type_name -> google.protobuf.Timestamp
+	8,  // 4: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
+	21, // 5: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
+	20, // 6: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
+	7,  // 7: cellindex.v1.RetentionSettings.setting_revisions:type_name -> cellindex.v1.SettingRevisions
+	6,  // 8: cellindex.v1.RetentionSettings.replaced_backups:type_name -> cellindex.v1.ReplacedBackup
+	5,  // 9: cellindex.v1.RetentionSettings.inherited_restores:type_name -> cellindex.v1.InheritedRestore
+	4,  // 10: cellindex.v1.RetentionSettings.change_feed:type_name -> cellindex.v1.ChangeFeedSettings
+	1,  // 11: cellindex.v1.RetentionSettings.handovers:type_name -> cellindex.v1.Handovers
+	3,  // 12: cellindex.v1.Handovers.listed:type_name -> cellindex.v1.Handover
+	2,  // 13: cellindex.v1.Handovers.unlisted:type_name -> cellindex.v1.UnlistedHandovers
+	20, // 14: cellindex.v1.ChangeFeedSettings.retention:type_name -> google.protobuf.Duration
+	21, // 15: cellindex.v1.InheritedRestore.time:type_name -> google.protobuf.Timestamp
+	21, // 16: cellindex.v1.ReplacedBackup.enable_time:type_name -> google.protobuf.Timestamp
+	21, // 17: cellindex.v1.SourceBackup.copy_time:type_name -> google.protobuf.Timestamp
+	20, // 18: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
+	20, // 19: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
+	20, // 20: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
+	4,  // 21: cellindex.v1.UpdateRetentionRequest.change_feed:type_name -> cellindex.v1.ChangeFeedSettings
+	0,  // 22: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
+	0,  // 23: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
+	0,  // 24: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
+	0,  // 25: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
+	14, // 26: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
+	21, // 27: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
+	21, // 28: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
+	20, // 29: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
+	20, // 30: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
+	21, // 31: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
+	21, // 32: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
+	12, // 33: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
+	9,  // 34: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	15, // 35: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
+	16, // 36: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
+	18, // 37: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
+	13, // 38: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
+	11, // 39: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	22, // 40: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
+	17, // 41: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	19, // 42: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	38, // [38:43] is the sub-list for method output_type
+	33, // [33:38] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_backup_proto_init() }
@@ -1616,15 +1845,15 @@ func file_api_cellindex_v1_backup_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_recovery_proto_init()
-	file_api_cellindex_v1_backup_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_cellindex_v1_backup_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_cellindex_v1_backup_proto_msgTypes[4].OneofWrappers = []any{}
+	file_api_cellindex_v1_backup_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_backup_proto_rawDesc), len(file_api_cellindex_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

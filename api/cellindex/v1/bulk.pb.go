@@ -1111,6 +1111,122 @@ func (*FinishImportResponse) Descriptor() ([]byte, []int) {
 	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{11}
 }
 
+type RecordHandoverRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// GetBucketStandbyResponse.demotion_count plus 1.
+	DemotionCount uint64 `protobuf:"varint,3,opt,name=demotion_count,json=demotionCount,proto3" json:"demotion_count,omitempty"`
+	// The history_id of each partition. In these histories the bucket stays an owner until its demotion.
+	HistoryIds []uint64 `protobuf:"varint,4,rep,packed,name=history_ids,json=historyIds,proto3" json:"history_ids,omitempty"`
+	// Records only the account, as for a full list: see Handovers.unlisted. A certificate that is limited to accounts
+	// implies it.
+	IsUnlisted    bool `protobuf:"varint,5,opt,name=is_unlisted,json=isUnlisted,proto3" json:"is_unlisted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordHandoverRequest) Reset() {
+	*x = RecordHandoverRequest{}
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordHandoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordHandoverRequest) ProtoMessage() {}
+
+func (x *RecordHandoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordHandoverRequest.ProtoReflect.Descriptor instead.
+func (*RecordHandoverRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RecordHandoverRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *RecordHandoverRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *RecordHandoverRequest) GetDemotionCount() uint64 {
+	if x != nil {
+		return x.DemotionCount
+	}
+	return 0
+}
+
+func (x *RecordHandoverRequest) GetHistoryIds() []uint64 {
+	if x != nil {
+		return x.HistoryIds
+	}
+	return nil
+}
+
+func (x *RecordHandoverRequest) GetIsUnlisted() bool {
+	if x != nil {
+		return x.IsUnlisted
+	}
+	return false
+}
+
+type RecordHandoverResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordHandoverResponse) Reset() {
+	*x = RecordHandoverResponse{}
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordHandoverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordHandoverResponse) ProtoMessage() {}
+
+func (x *RecordHandoverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordHandoverResponse.ProtoReflect.Descriptor instead.
+func (*RecordHandoverResponse) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{13}
+}
+
 type CancelImportRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -1124,7 +1240,7 @@ type CancelImportRequest struct {
 
 func (x *CancelImportRequest) Reset() {
 	*x = CancelImportRequest{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1252,7 @@ func (x *CancelImportRequest) String() string {
 func (*CancelImportRequest) ProtoMessage() {}
 
 func (x *CancelImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1265,7 @@ func (x *CancelImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelImportRequest.ProtoReflect.Descriptor instead.
 func (*CancelImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelImportRequest) GetAccount() string {
@@ -1190,7 +1306,7 @@ type CancelImportResponse struct {
 
 func (x *CancelImportResponse) Reset() {
 	*x = CancelImportResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1318,7 @@ func (x *CancelImportResponse) String() string {
 func (*CancelImportResponse) ProtoMessage() {}
 
 func (x *CancelImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1331,7 @@ func (x *CancelImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelImportResponse.ProtoReflect.Descriptor instead.
 func (*CancelImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelImportResponse) GetCanceled() bool {
@@ -1341,20 +1457,30 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12#\n" +
 	"\rversion_count\x18\x06 \x01(\x03R\fversionCount\x12G\n" +
 	"\rconfiguration\x18\a \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\"\x16\n" +
-	"\x14FinishImportResponse\"x\n" +
+	"\x14FinishImportResponse\"\xb2\x01\n" +
+	"\x15RecordHandoverRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12%\n" +
+	"\x0edemotion_count\x18\x03 \x01(\x04R\rdemotionCount\x12\x1f\n" +
+	"\vhistory_ids\x18\x04 \x03(\x04R\n" +
+	"historyIds\x12\x1f\n" +
+	"\vis_unlisted\x18\x05 \x01(\bR\n" +
+	"isUnlisted\"\x18\n" +
+	"\x16RecordHandoverResponse\"x\n" +
 	"\x13CancelImportRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x1b\n" +
 	"\timport_id\x18\x04 \x01(\tR\bimportId\"2\n" +
 	"\x14CancelImportResponse\x12\x1a\n" +
-	"\bcanceled\x18\x01 \x01(\bR\bcanceled2\xb9\x03\n" +
+	"\bcanceled\x18\x01 \x01(\bR\bcanceled2\x96\x04\n" +
 	"\vBulkService\x12W\n" +
 	"\fExportBucket\x12!.cellindex.v1.ExportBucketRequest\x1a\".cellindex.v1.ExportBucketResponse0\x01\x12O\n" +
 	"\vImportBatch\x12\x1b.cellindex.v1.ImportSegment\x1a!.cellindex.v1.ImportBatchResponse(\x01\x12R\n" +
 	"\vBeginImport\x12 .cellindex.v1.BeginImportRequest\x1a!.cellindex.v1.BeginImportResponse\x12U\n" +
 	"\fFinishImport\x12!.cellindex.v1.FinishImportRequest\x1a\".cellindex.v1.FinishImportResponse\x12U\n" +
-	"\fCancelImport\x12!.cellindex.v1.CancelImportRequest\x1a\".cellindex.v1.CancelImportResponseB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\fCancelImport\x12!.cellindex.v1.CancelImportRequest\x1a\".cellindex.v1.CancelImportResponse\x12[\n" +
+	"\x0eRecordHandover\x12#.cellindex.v1.RecordHandoverRequest\x1a$.cellindex.v1.RecordHandoverResponseB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_bulk_proto_rawDescOnce sync.Once
@@ -1368,67 +1494,71 @@ func file_api_cellindex_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_bulk_proto_rawDescData
 }
 
-var file_api_cellindex_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_cellindex_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_cellindex_v1_bulk_proto_goTypes = []any{
-	(*ObjectVersion)(nil),        // 0: cellindex.v1.ObjectVersion
-	(*ExportBucketRequest)(nil),  // 1: cellindex.v1.ExportBucketRequest
-	(*ExportPosition)(nil),       // 2: cellindex.v1.ExportPosition
-	(*ExportBucketResponse)(nil), // 3: cellindex.v1.ExportBucketResponse
-	(*ImportSegment)(nil),        // 4: cellindex.v1.ImportSegment
-	(*ImportOptions)(nil),        // 5: cellindex.v1.ImportOptions
-	(*ImportBatchResponse)(nil),  // 6: cellindex.v1.ImportBatchResponse
-	(*ImportResult)(nil),         // 7: cellindex.v1.ImportResult
-	(*BeginImportRequest)(nil),   // 8: cellindex.v1.BeginImportRequest
-	(*BeginImportResponse)(nil),  // 9: cellindex.v1.BeginImportResponse
-	(*FinishImportRequest)(nil),  // 10: cellindex.v1.FinishImportRequest
-	(*FinishImportResponse)(nil), // 11: cellindex.v1.FinishImportResponse
-	(*CancelImportRequest)(nil),  // 12: cellindex.v1.CancelImportRequest
-	(*CancelImportResponse)(nil), // 13: cellindex.v1.CancelImportResponse
-	nil,                          // 14: cellindex.v1.ObjectVersion.UserMetadataEntry
-	(*SystemMetadata)(nil),       // 15: cellindex.v1.SystemMetadata
-	(*Tag)(nil),                  // 16: cellindex.v1.Tag
-	(*Part)(nil),                 // 17: cellindex.v1.Part
-	(*ExtendedAttributes)(nil),   // 18: cellindex.v1.ExtendedAttributes
-	(Bucket_Versioning)(0),       // 19: cellindex.v1.Bucket.Versioning
-	(*BucketConfiguration)(nil),  // 20: cellindex.v1.BucketConfiguration
-	(*KeyRange)(nil),             // 21: cellindex.v1.KeyRange
-	(*Error)(nil),                // 22: cellindex.v1.Error
+	(*ObjectVersion)(nil),          // 0: cellindex.v1.ObjectVersion
+	(*ExportBucketRequest)(nil),    // 1: cellindex.v1.ExportBucketRequest
+	(*ExportPosition)(nil),         // 2: cellindex.v1.ExportPosition
+	(*ExportBucketResponse)(nil),   // 3: cellindex.v1.ExportBucketResponse
+	(*ImportSegment)(nil),          // 4: cellindex.v1.ImportSegment
+	(*ImportOptions)(nil),          // 5: cellindex.v1.ImportOptions
+	(*ImportBatchResponse)(nil),    // 6: cellindex.v1.ImportBatchResponse
+	(*ImportResult)(nil),           // 7: cellindex.v1.ImportResult
+	(*BeginImportRequest)(nil),     // 8: cellindex.v1.BeginImportRequest
+	(*BeginImportResponse)(nil),    // 9: cellindex.v1.BeginImportResponse
+	(*FinishImportRequest)(nil),    // 10: cellindex.v1.FinishImportRequest
+	(*FinishImportResponse)(nil),   // 11: cellindex.v1.FinishImportResponse
+	(*RecordHandoverRequest)(nil),  // 12: cellindex.v1.RecordHandoverRequest
+	(*RecordHandoverResponse)(nil), // 13: cellindex.v1.RecordHandoverResponse
+	(*CancelImportRequest)(nil),    // 14: cellindex.v1.CancelImportRequest
+	(*CancelImportResponse)(nil),   // 15: cellindex.v1.CancelImportResponse
+	nil,                            // 16: cellindex.v1.ObjectVersion.UserMetadataEntry
+	(*SystemMetadata)(nil),         // 17: cellindex.v1.SystemMetadata
+	(*Tag)(nil),                    // 18: cellindex.v1.Tag
+	(*Part)(nil),                   // 19: cellindex.v1.Part
+	(*ExtendedAttributes)(nil),     // 20: cellindex.v1.ExtendedAttributes
+	(Bucket_Versioning)(0),         // 21: cellindex.v1.Bucket.Versioning
+	(*BucketConfiguration)(nil),    // 22: cellindex.v1.BucketConfiguration
+	(*KeyRange)(nil),               // 23: cellindex.v1.KeyRange
+	(*Error)(nil),                  // 24: cellindex.v1.Error
 }
 var file_api_cellindex_v1_bulk_proto_depIdxs = []int32{
-	15, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	14, // 1: cellindex.v1.ObjectVersion.user_metadata:type_name -> cellindex.v1.ObjectVersion.UserMetadataEntry
-	16, // 2: cellindex.v1.ObjectVersion.tags:type_name -> cellindex.v1.Tag
-	17, // 3: cellindex.v1.ObjectVersion.parts:type_name -> cellindex.v1.Part
-	18, // 4: cellindex.v1.ObjectVersion.extended_attributes:type_name -> cellindex.v1.ExtendedAttributes
-	19, // 5: cellindex.v1.ObjectVersion.bucket_versioning:type_name -> cellindex.v1.Bucket.Versioning
-	20, // 6: cellindex.v1.ObjectVersion.bucket_configuration:type_name -> cellindex.v1.BucketConfiguration
-	21, // 7: cellindex.v1.ExportBucketRequest.keys:type_name -> cellindex.v1.KeyRange
+	17, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
+	16, // 1: cellindex.v1.ObjectVersion.user_metadata:type_name -> cellindex.v1.ObjectVersion.UserMetadataEntry
+	18, // 2: cellindex.v1.ObjectVersion.tags:type_name -> cellindex.v1.Tag
+	19, // 3: cellindex.v1.ObjectVersion.parts:type_name -> cellindex.v1.Part
+	20, // 4: cellindex.v1.ObjectVersion.extended_attributes:type_name -> cellindex.v1.ExtendedAttributes
+	21, // 5: cellindex.v1.ObjectVersion.bucket_versioning:type_name -> cellindex.v1.Bucket.Versioning
+	22, // 6: cellindex.v1.ObjectVersion.bucket_configuration:type_name -> cellindex.v1.BucketConfiguration
+	23, // 7: cellindex.v1.ExportBucketRequest.keys:type_name -> cellindex.v1.KeyRange
 	2,  // 8: cellindex.v1.ExportBucketRequest.position:type_name -> cellindex.v1.ExportPosition
 	0,  // 9: cellindex.v1.ExportBucketResponse.versions:type_name -> cellindex.v1.ObjectVersion
-	19, // 10: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	20, // 11: cellindex.v1.ExportBucketResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
-	21, // 12: cellindex.v1.ExportBucketResponse.snapshot:type_name -> cellindex.v1.KeyRange
+	21, // 10: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	22, // 11: cellindex.v1.ExportBucketResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
+	23, // 12: cellindex.v1.ExportBucketResponse.snapshot:type_name -> cellindex.v1.KeyRange
 	2,  // 13: cellindex.v1.ExportBucketResponse.next:type_name -> cellindex.v1.ExportPosition
-	19, // 14: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	21, // 14: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
 	0,  // 15: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
 	5,  // 16: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
-	20, // 17: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
+	22, // 17: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
 	7,  // 18: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
-	22, // 19: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
-	19, // 20: cellindex.v1.BeginImportRequest.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	20, // 21: cellindex.v1.FinishImportRequest.configuration:type_name -> cellindex.v1.BucketConfiguration
+	24, // 19: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
+	21, // 20: cellindex.v1.BeginImportRequest.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	22, // 21: cellindex.v1.FinishImportRequest.configuration:type_name -> cellindex.v1.BucketConfiguration
 	1,  // 22: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
 	4,  // 23: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
 	8,  // 24: cellindex.v1.BulkService.BeginImport:input_type -> cellindex.v1.BeginImportRequest
 	10, // 25: cellindex.v1.BulkService.FinishImport:input_type -> cellindex.v1.FinishImportRequest
-	12, // 26: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
-	3,  // 27: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
-	6,  // 28: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
-	9,  // 29: cellindex.v1.BulkService.BeginImport:output_type -> cellindex.v1.BeginImportResponse
-	11, // 30: cellindex.v1.BulkService.FinishImport:output_type -> cellindex.v1.FinishImportResponse
-	13, // 31: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
-	27, // [27:32] is the sub-list for method output_type
-	22, // [22:27] is the sub-list for method input_type
+	14, // 26: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
+	12, // 27: cellindex.v1.BulkService.RecordHandover:input_type -> cellindex.v1.RecordHandoverRequest
+	3,  // 28: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
+	6,  // 29: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
+	9,  // 30: cellindex.v1.BulkService.BeginImport:output_type -> cellindex.v1.BeginImportResponse
+	11, // 31: cellindex.v1.BulkService.FinishImport:output_type -> cellindex.v1.FinishImportResponse
+	15, // 32: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
+	13, // 33: cellindex.v1.BulkService.RecordHandover:output_type -> cellindex.v1.RecordHandoverResponse
+	28, // [28:34] is the sub-list for method output_type
+	22, // [22:28] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -1452,7 +1582,7 @@ func file_api_cellindex_v1_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bulk_proto_rawDesc), len(file_api_cellindex_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

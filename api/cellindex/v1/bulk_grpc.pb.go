@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	BulkService_ExportBucket_FullMethodName = "/cellindex.v1.BulkService/ExportBucket"
-	BulkService_ImportBatch_FullMethodName  = "/cellindex.v1.BulkService/ImportBatch"
-	BulkService_BeginImport_FullMethodName  = "/cellindex.v1.BulkService/BeginImport"
-	BulkService_FinishImport_FullMethodName = "/cellindex.v1.BulkService/FinishImport"
-	BulkService_CancelImport_FullMethodName = "/cellindex.v1.BulkService/CancelImport"
+	BulkService_ExportBucket_FullMethodName   = "/cellindex.v1.BulkService/ExportBucket"
+	BulkService_ImportBatch_FullMethodName    = "/cellindex.v1.BulkService/ImportBatch"
+	BulkService_BeginImport_FullMethodName    = "/cellindex.v1.BulkService/BeginImport"
+	BulkService_FinishImport_FullMethodName   = "/cellindex.v1.BulkService/FinishImport"
+	BulkService_CancelImport_FullMethodName   = "/cellindex.v1.BulkService/CancelImport"
+	BulkService_RecordHandover_FullMethodName = "/cellindex.v1.BulkService/RecordHandover"
 )
 
 // BulkServiceClient is the client API for BulkService service.
@@ -48,6 +49,10 @@ type BulkServiceClient interface {
 	FinishImport(ctx context.Context, in *FinishImportRequest, opts ...grpc.CallOption) (*FinishImportResponse, error)
 	// CancelImport deletes what an incomplete import has stored.
 	CancelImport(ctx context.Context, in *CancelImportRequest, opts ...grpc.CallOption) (*CancelImportResponse, error)
+	// RecordHandover precedes the demotion of a bucket whose locations another bucket will own. After a recovery that
+	// loses the demotion, the bucket is then a standby. Any node answers. It needs the control cell, most nodes, and the
+	// backup store if that is enabled. A repetition changes nothing.
+	RecordHandover(ctx context.Context, in *RecordHandoverRequest, opts ...grpc.CallOption) (*RecordHandoverResponse, error)
 }
 
 type bulkServiceClient struct {
@@ -120,6 +125,16 @@ func (c *bulkServiceClient) CancelImport(ctx context.Context, in *CancelImportRe
 	return out, nil
 }
 
+func (c *bulkServiceClient) RecordHandover(ctx context.Context, in *RecordHandoverRequest, opts ...grpc.CallOption) (*RecordHandoverResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordHandoverResponse)
+	err := c.cc.Invoke(ctx, BulkService_RecordHandover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BulkServiceServer is the server API for BulkService service.
 // All implementations must embed UnimplementedBulkServiceServer
 // for forward compatibility.
@@ -142,6 +157,10 @@ type BulkServiceServer interface {
 	FinishImport(context.Context, *FinishImportRequest) (*FinishImportResponse, error)
 	// CancelImport deletes what an incomplete import has stored.
 	CancelImport(context.Context, *CancelImportRequest) (*CancelImportResponse, error)
+	// RecordHandover precedes the demotion of a bucket whose locations another bucket will own. After a recovery that
+	// loses the demotion, the bucket is then a standby. Any node answers. It needs the control cell, most nodes, and the
+	// backup store if that is enabled. A repetition changes nothing.
+	RecordHandover(context.Context, *RecordHandoverRequest) (*RecordHandoverResponse, error)
 	mustEmbedUnimplementedBulkServiceServer()
 }
 
@@ -166,6 +185,9 @@ func (UnimplementedBulkServiceServer) FinishImport(context.Context, *FinishImpor
 }
 func (UnimplementedBulkServiceServer) CancelImport(context.Context, *CancelImportRequest) (*CancelImportResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelImport not implemented")
+}
+func (UnimplementedBulkServiceServer) RecordHandover(context.Context, *RecordHandoverRequest) (*RecordHandoverResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordHandover not implemented")
 }
 func (UnimplementedBulkServiceServer) mustEmbedUnimplementedBulkServiceServer() {}
 func (UnimplementedBulkServiceServer) testEmbeddedByValue()                     {}
@@ -260,6 +282,24 @@ func _BulkService_CancelImport_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _BulkService_RecordHandover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordHandoverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServiceServer).RecordHandover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BulkService_RecordHandover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServiceServer).RecordHandover(ctx, req.(*RecordHandoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // BulkService_ServiceDesc is the grpc.ServiceDesc for BulkService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -278,6 +318,10 @@ var BulkService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelImport",
 			Handler:    _BulkService_CancelImport_Handler,
+		},
+		{
+			MethodName: "RecordHandover",
+			Handler:    _BulkService_RecordHandover_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

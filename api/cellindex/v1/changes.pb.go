@@ -451,7 +451,7 @@ func (*PutBucketChangeFeedResponse) Descriptor() ([]byte, []int) {
 
 type ReadChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Either both names or span.
+	// Either both names or span, which needs a certificate for all accounts.
 	Account string `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	Bucket  string `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Span    *Span  `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
@@ -459,14 +459,15 @@ type ReadChangesRequest struct {
 	Keys *KeyRange `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
 	// A next_cursor or the change_cursor of an export, or the concatenation of such cursors for disjoint ranges.
 	// It must cover the request's keys or span, and may cover more. Empty starts at the oldest retained change.
+	// It can have up to 1,024 ranges per span or partition.
 	Cursor []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// 0 selects the default, which is also the maximum: 1,000. A page also ends once it has 1 MiB.
 	MaxChanges int32 `protobuf:"varint,6,opt,name=max_changes,json=maxChanges,proto3" json:"max_changes,omitempty"`
-	// How long a reader that has caught up waits for a change: at most 60,000.
+	// How long a reader that has caught up waits for a change: at most 60,000, and half of the call's timeout.
 	WaitMs int32 `protobuf:"varint,7,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Returns a GAP for the affected bucket and continues, instead of failing with CHANGES_LOST.
 	ReportGaps bool `protobuf:"varint,8,opt,name=report_gaps,json=reportGaps,proto3" json:"report_gaps,omitempty"`
-	// Without a cursor: starts after the latest change instead.
+	// Without a cursor: starts after the latest change instead, which needs an answer from each cell.
 	StartAtEnd    bool `protobuf:"varint,9,opt,name=start_at_end,json=startAtEnd,proto3" json:"start_at_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -80,6 +80,10 @@ func (ResolveLocationResponse_State) EnumDescriptor() ([]byte, []int) {
 }
 
 // GarbageRecord names a location that no version, part or upload of its key references.
+//
+// A record is dropped if its key has the location again at the end of the grace period. Of several records
+// of one key and location, only the last is delivered, after its own grace period. From the delivery until
+// the acknowledgement, a write of that location fails with LOCATION_COLLECTED, possibly also for another key.
 type GarbageRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the region, and at most 1,051 bytes long. It starts with the bucket's routing key.
@@ -94,7 +98,7 @@ type GarbageRecord struct {
 	// account, bucket and key. key is empty in a record from data format 1, and all three are
 	// empty while a leader of protocol version 4 answers.
 	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
-	// These two are also empty if bucket_id is.
+	// These two can also be empty if bucket_id is.
 	Account       string `protobuf:"bytes,7,opt,name=account,proto3" json:"account,omitempty"`
 	Bucket        string `protobuf:"bytes,8,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -80,6 +80,12 @@ const (
 //     deleted and recreated since the caller read that ID.
 //
 // The Go client and the router set the first two when they are absent.
+//
+// A retry must equal the first attempt in every field but commit_deadline and history_id.
+// Otherwise it fails with INVALID_ARGUMENT, and its location becomes garbage unless the first
+// attempt has offered that too. A later deadline, or none, extends the time for which the result
+// is kept. The result includes the configuration_revision of the first attempt. DISK_FULL,
+// OVERLOADED, redirects and deadline errors are not kept.
 type IndexServiceClient interface {
 	// Returns the metadata of one version. It serves S3's GET and HEAD.
 	GetObject(ctx context.Context, in *GetObjectRequest, opts ...grpc.CallOption) (*GetObjectResponse, error)
@@ -560,6 +566,12 @@ func (c *indexServiceClient) ResolveLocation(ctx context.Context, in *ResolveLoc
 //     deleted and recreated since the caller read that ID.
 //
 // The Go client and the router set the first two when they are absent.
+//
+// A retry must equal the first attempt in every field but commit_deadline and history_id.
+// Otherwise it fails with INVALID_ARGUMENT, and its location becomes garbage unless the first
+// attempt has offered that too. A later deadline, or none, extends the time for which the result
+// is kept. The result includes the configuration_revision of the first attempt. DISK_FULL,
+// OVERLOADED, redirects and deadline errors are not kept.
 type IndexServiceServer interface {
 	// Returns the metadata of one version. It serves S3's GET and HEAD.
 	GetObject(context.Context, *GetObjectRequest) (*GetObjectResponse, error)

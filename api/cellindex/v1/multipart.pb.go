@@ -603,8 +603,10 @@ func (x *CompleteMultipartUploadRequest) GetChecksum() string {
 type CompleteMultipartUploadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	Etag      string                 `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
-	Size      int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// The MD5 of the parts' binary MD5 digests, "-", and the part count. A part's ETag
+	// that is not a lowercase hexadecimal MD5 digest contributes the MD5 of its text.
+	Etag string `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
+	Size int64  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	// As in Object. It is 0 for an upload that was completed before protocol version 5.
 	WriteId int64 `protobuf:"varint,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// The revision of GetBucketConfigurationResponse.

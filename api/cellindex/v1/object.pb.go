@@ -2407,7 +2407,8 @@ type UpdateObjectLocationRequest struct {
 	// The call fails with PRECONDITION_FAILED unless the version, or a part of a
 	// multipart version, has this location. It then becomes garbage.
 	ExpectedLocation []byte `protobuf:"bytes,8,opt,name=expected_location,json=expectedLocation,proto3" json:"expected_location,omitempty"`
-	// As in PutObjectRequest. It may equal expected_location.
+	// As in PutObjectRequest; the record of a rejected one has size 0. It may equal
+	// expected_location, so that only the storage class changes and nothing becomes garbage.
 	Location []byte `protobuf:"bytes,9,opt,name=location,proto3" json:"location,omitempty"`
 	// If set, replaces the storage class of the whole version.
 	StorageClass string `protobuf:"bytes,10,opt,name=storage_class,json=storageClass,proto3" json:"storage_class,omitempty"`
@@ -2595,11 +2596,13 @@ func (x *UpdateObjectLocationResponse) GetConfigurationRevision() uint64 {
 }
 
 type ListObjectsRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Account   string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Bucket    string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Prefix    string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Delimiter string                 `protobuf:"bytes,4,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Prefix  string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The keys that contain it after the prefix are replaced by one common prefix, which
+	// counts as one entry and is compared with the start position as a whole.
+	Delimiter string `protobuf:"bytes,4,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
 	// Also serves as the marker of S3's ListObjects V1.
 	StartAfter string `protobuf:"bytes,5,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	// Defaults to 1,000 and is clamped to 1,000. 0 returns an empty page.

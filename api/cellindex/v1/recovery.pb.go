@@ -485,6 +485,8 @@ type CellRecoveryPlan struct {
 	FreedLocationRisk string `protobuf:"bytes,60,opt,name=freed_location_risk,json=freedLocationRisk,proto3" json:"freed_location_risk,omitempty"`
 	// Why the index can show neither that, nor that the state is safe. With both empty, it is safe.
 	UnverifiedLocationRisk string `protobuf:"bytes,13,opt,name=unverified_location_risk,json=unverifiedLocationRisk,proto3" json:"unverified_location_risk,omitempty"`
+	// The region has Handovers.unlisted, so buckets can refuse writes until UpdateRetentionRequest.confirm_owners.
+	NeedsOwnerConfirmation bool `protobuf:"varint,14,opt,name=needs_owner_confirmation,json=needsOwnerConfirmation,proto3" json:"needs_owner_confirmation,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -622,6 +624,13 @@ func (x *CellRecoveryPlan) GetUnverifiedLocationRisk() string {
 		return x.UnverifiedLocationRisk
 	}
 	return ""
+}
+
+func (x *CellRecoveryPlan) GetNeedsOwnerConfirmation() bool {
+	if x != nil {
+		return x.NeedsOwnerConfirmation
+	}
+	return false
 }
 
 // UncommittedWrites are the writes at the end of a replica's log that are not known to be committed.
@@ -1323,7 +1332,7 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\rstopped_nodes\x18\x06 \x03(\tR\fstoppedNodes\x12U\n" +
 	"\x12uncommitted_action\x18\a \x01(\x0e2&.cellindex.v1.UncommittedWrites.ActionR\x11uncommittedAction\x12>\n" +
 	"\x1baccept_unverified_locations\x18\b \x01(\bR\x19acceptUnverifiedLocations\x124\n" +
-	"\x16accept_freed_locations\x18< \x01(\bR\x14acceptFreedLocations\"\xc9\a\n" +
+	"\x16accept_freed_locations\x18< \x01(\bR\x14acceptFreedLocations\"\x83\b\n" +
 	"\x10CellRecoveryPlan\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12>\n" +
@@ -1341,7 +1350,8 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\vbackup_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"backupTime\x12.\n" +
 	"\x13freed_location_risk\x18< \x01(\tR\x11freedLocationRisk\x128\n" +
-	"\x18unverified_location_risk\x18\r \x01(\tR\x16unverifiedLocationRisk\x1a\xb9\x01\n" +
+	"\x18unverified_location_risk\x18\r \x01(\tR\x16unverifiedLocationRisk\x128\n" +
+	"\x18needs_owner_confirmation\x18\x0e \x01(\bR\x16needsOwnerConfirmation\x1a\xb9\x01\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1c\n" +

@@ -214,6 +214,7 @@ func (m *CellRecoveryPlan) CloneVT() *CellRecoveryPlan {
 	r.BackupTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.BackupTime).CloneVT())
 	r.FreedLocationRisk = m.FreedLocationRisk
 	r.UnverifiedLocationRisk = m.UnverifiedLocationRisk
+	r.NeedsOwnerConfirmation = m.NeedsOwnerConfirmation
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*CellRecoveryPlan_Replica, len(rhs))
 		for k, v := range rhs {
@@ -770,6 +771,9 @@ func (this *CellRecoveryPlan) EqualVT(that *CellRecoveryPlan) bool {
 		return false
 	}
 	if this.UnverifiedLocationRisk != that.UnverifiedLocationRisk {
+		return false
+	}
+	if this.NeedsOwnerConfirmation != that.NeedsOwnerConfirmation {
 		return false
 	}
 	if !(*timestamppb1.Timestamp)(this.BackupTime).EqualVT((*timestamppb1.Timestamp)(that.BackupTime)) {
@@ -1555,6 +1559,16 @@ func (m *CellRecoveryPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.NeedsOwnerConfirmation {
+		i--
+		if m.NeedsOwnerConfirmation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.UnverifiedLocationRisk) > 0 {
 		i -= len(m.UnverifiedLocationRisk)
 		copy(dAtA[i:], m.UnverifiedLocationRisk)
@@ -2336,6 +2350,9 @@ func (m *CellRecoveryPlan) SizeVT() (n int) {
 	l = len(m.UnverifiedLocationRisk)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NeedsOwnerConfirmation {
+		n += 2
 	}
 	if m.BackupTime != nil {
 		l = (*timestamppb1.Timestamp)(m.BackupTime).SizeVT()
@@ -4126,6 +4143,26 @@ func (m *CellRecoveryPlan) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnverifiedLocationRisk = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsOwnerConfirmation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsOwnerConfirmation = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackupTime", wireType)

@@ -428,8 +428,16 @@ type GetBucketStandbyResponse struct {
 	BucketId string         `protobuf:"bytes,2,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// The settings that PutBucketStandby can replace.
 	Configuration *BucketConfiguration `protobuf:"bytes,3,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How often a bucket with this name has become a standby.
+	DemotionCount uint64 `protobuf:"varint,4,opt,name=demotion_count,json=demotionCount,proto3" json:"demotion_count,omitempty"`
+	// A recovery can have lost a demotion, so another bucket can own the locations. The bucket is a standby
+	// without a source, and accepts no mutation but PutBucketStandby.
+	HasLostDemotion bool `protobuf:"varint,5,opt,name=has_lost_demotion,json=hasLostDemotion,proto3" json:"has_lost_demotion,omitempty"`
+	// The bucket's role precedes a recovery, and its account has Handovers.unlisted. Even a standby can then have
+	// been promoted, and have passed its locations to a third bucket.
+	IsRoleUnconfirmed bool `protobuf:"varint,6,opt,name=is_role_unconfirmed,json=isRoleUnconfirmed,proto3" json:"is_role_unconfirmed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetBucketStandbyResponse) Reset() {
@@ -483,6 +491,27 @@ func (x *GetBucketStandbyResponse) GetConfiguration() *BucketConfiguration {
 	return nil
 }
 
+func (x *GetBucketStandbyResponse) GetDemotionCount() uint64 {
+	if x != nil {
+		return x.DemotionCount
+	}
+	return 0
+}
+
+func (x *GetBucketStandbyResponse) GetHasLostDemotion() bool {
+	if x != nil {
+		return x.HasLostDemotion
+	}
+	return false
+}
+
+func (x *GetBucketStandbyResponse) GetIsRoleUnconfirmed() bool {
+	if x != nil {
+		return x.IsRoleUnconfirmed
+	}
+	return false
+}
+
 var File_api_cellindex_v1_replication_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_replication_proto_rawDesc = "" +
@@ -524,11 +553,14 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\x18PutBucketStandbyResponse\"K\n" +
 	"\x17GetBucketStandbyRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
-	"\x06bucket\x18\x02 \x01(\tR\x06bucket\"\xb7\x01\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\"\xba\x02\n" +
 	"\x18GetBucketStandbyResponse\x125\n" +
 	"\astandby\x18\x01 \x01(\v2\x1b.cellindex.v1.BucketStandbyR\astandby\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\tR\bbucketId\x12G\n" +
-	"\rconfiguration\x18\x03 \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfigurationB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\rconfiguration\x18\x03 \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\x12%\n" +
+	"\x0edemotion_count\x18\x04 \x01(\x04R\rdemotionCount\x12*\n" +
+	"\x11has_lost_demotion\x18\x05 \x01(\bR\x0fhasLostDemotion\x12.\n" +
+	"\x13is_role_unconfirmed\x18\x06 \x01(\bR\x11isRoleUnconfirmedB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_replication_proto_rawDescOnce sync.Once

@@ -134,6 +134,9 @@ func (m *GetBucketStandbyResponse) CloneVT() *GetBucketStandbyResponse {
 	r.Standby = m.Standby.CloneVT()
 	r.BucketId = m.BucketId
 	r.Configuration = m.Configuration.CloneVT()
+	r.DemotionCount = m.DemotionCount
+	r.HasLostDemotion = m.HasLostDemotion
+	r.IsRoleUnconfirmed = m.IsRoleUnconfirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -316,6 +319,15 @@ func (this *GetBucketStandbyResponse) EqualVT(that *GetBucketStandbyResponse) bo
 		return false
 	}
 	if !this.Configuration.EqualVT(that.Configuration) {
+		return false
+	}
+	if this.DemotionCount != that.DemotionCount {
+		return false
+	}
+	if this.HasLostDemotion != that.HasLostDemotion {
+		return false
+	}
+	if this.IsRoleUnconfirmed != that.IsRoleUnconfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -715,6 +727,31 @@ func (m *GetBucketStandbyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRoleUnconfirmed {
+		i--
+		if m.IsRoleUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.HasLostDemotion {
+		i--
+		if m.HasLostDemotion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.DemotionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DemotionCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Configuration != nil {
 		size, err := m.Configuration.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -904,6 +941,15 @@ func (m *GetBucketStandbyResponse) SizeVT() (n int) {
 	if m.Configuration != nil {
 		l = m.Configuration.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DemotionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DemotionCount))
+	}
+	if m.HasLostDemotion {
+		n += 2
+	}
+	if m.IsRoleUnconfirmed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1952,6 +1998,65 @@ func (m *GetBucketStandbyResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemotionCount", wireType)
+			}
+			m.DemotionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DemotionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostDemotion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostDemotion = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRoleUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRoleUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -59,6 +59,9 @@ func (r *Request) SetCommitDeadline(deadline int64) { *r.getMutationFields().com
 // SetHistoryID modifies the message inside r, which must be a mutation.
 func (r *Request) SetHistoryID(historyID uint64) { *r.getMutationFields().historyID = historyID }
 
+// IsLongPoll reports whether the request may wait for a change, so that its duration does not measure its cell's load.
+func (r *Request) IsLongPoll() bool { return r.GetReadChanges().GetWaitMs() > 0 }
+
 // IsObjectRead reports whether the request gets or lists objects. The answer to such a request
 // does not depend on span time, so a follower can give it. The leader answers every other method.
 func (r *Request) IsObjectRead() bool {

@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// maxTraceParentSize is that of a W3C traceparent of version 0.
-const maxTraceParentSize = 55
+const (
+	// maxTraceParentSize is that of a W3C traceparent of version 0.
+	maxTraceParentSize = 55
+	// maxReportedIDSize is that of the longest valid request ID.
+	maxReportedIDSize = 128
+)
 
 // Trace relates calls to the logs of nodes, and reports where their time went.
 type Trace struct {
@@ -43,6 +47,9 @@ func FindTrace(ctx context.Context) (_ Trace, isTraced bool) {
 	trace, isTraced := ctx.Value(traceKey{}).(Trace)
 	return trace, isTraced
 }
+
+// TruncateRequestID bounds what a log line or a header repeats of an invalid request ID.
+func TruncateRequestID(id string) string { return id[:min(len(id), maxReportedIDSize)] }
 
 // TruncateTraceParent returns the part of parent that a node logs.
 func TruncateTraceParent(parent string) string { return parent[:min(len(parent), maxTraceParentSize)] }

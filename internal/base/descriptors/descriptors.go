@@ -1,5 +1,5 @@
 // Package descriptors divides the file descriptors of a process between their uses, each of which
-// enforces its own bound. See journal/descriptor-limit.md.
+// enforces its own bound. See journal/bugs/descriptor-limit.md.
 package descriptors
 
 const (

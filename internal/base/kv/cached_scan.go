@@ -13,3 +13,9 @@ func NewCachedIterator(reader Reader, bounds Range) (Iterator, error) {
 	}
 	return reader.NewIterator(bounds)
 }
+
+// Prefetcher is a store that can overlap the CPU's cache misses of several lookups.
+type Prefetcher interface {
+	// PrefetchKeys prepares the Get calls for keys, whose elements it may overwrite. It reads no file.
+	PrefetchKeys(keys [][]byte)
+}

@@ -148,13 +148,15 @@ func (x *CellSettings) GetDatedIncarnation() uint64 {
 // Ownership is the stored form of ownership.State, which documents the fields
 // of this message and of its parts.
 type Ownership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Records       []*SpanRecord          `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	Outgoing      []*OutgoingMove        `protobuf:"bytes,3,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
-	Incoming      []*Move                `protobuf:"bytes,4,rep,name=incoming,proto3" json:"incoming,omitempty"`
-	Canceled      []*CanceledMove        `protobuf:"bytes,5,rep,name=canceled,proto3" json:"canceled,omitempty"`
-	Disputes      []*Dispute             `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Cell     uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Records  []*SpanRecord          `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Outgoing []*OutgoingMove        `protobuf:"bytes,3,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
+	Incoming []*Move                `protobuf:"bytes,4,rep,name=incoming,proto3" json:"incoming,omitempty"`
+	Canceled []*CanceledMove        `protobuf:"bytes,5,rep,name=canceled,proto3" json:"canceled,omitempty"`
+	Disputes []*Dispute             `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	// Only in a response of GetOwnership: the settings of the cell, if they have handovers.
+	Retention     *v1.RetentionSettings `protobuf:"bytes,20,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (x *Ownership) GetCanceled() []*CanceledMove {
 func (x *Ownership) GetDisputes() []*Dispute {
 	if x != nil {
 		return x.Disputes
+	}
+	return nil
+}
+
+func (x *Ownership) GetRetention() *v1.RetentionSettings {
+	if x != nil {
+		return x.Retention
 	}
 	return nil
 }
@@ -401,6 +410,7 @@ type SpanRecord struct {
 	ResumeTime  int64                  `protobuf:"varint,6,opt,name=resume_time,json=resumeTime,proto3" json:"resume_time,omitempty"`
 	// 0 before protocol version 5.
 	HistoryId              uint64 `protobuf:"fixed64,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HandoverEpoch          uint64 `protobuf:"varint,14,opt,name=handover_epoch,json=handoverEpoch,proto3" json:"handover_epoch,omitempty"`
 	Lineage                int64  `protobuf:"varint,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	LineageResumeTime      int64  `protobuf:"varint,11,opt,name=lineage_resume_time,json=lineageResumeTime,proto3" json:"lineage_resume_time,omitempty"`
 	LostReleaseTime        int64  `protobuf:"varint,12,opt,name=lost_release_time,json=lostReleaseTime,proto3" json:"lost_release_time,omitempty"`
@@ -484,6 +494,13 @@ func (x *SpanRecord) GetResumeTime() int64 {
 func (x *SpanRecord) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *SpanRecord) GetHandoverEpoch() uint64 {
+	if x != nil {
+		return x.HandoverEpoch
 	}
 	return 0
 }
@@ -1636,14 +1653,15 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x14garbage_grace_period\x18\x01 \x01(\x03R\x12garbageGracePeriod\x12=\n" +
 	"\tretention\x18\x02 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x124\n" +
 	"\x16incarnation_start_time\x18= \x01(\x03R\x14incarnationStartTime\x12+\n" +
-	"\x11dated_incarnation\x18> \x01(\x04R\x10datedIncarnationJ\x04\b<\x10=\"\xbf\x02\n" +
+	"\x11dated_incarnation\x18> \x01(\x04R\x10datedIncarnationJ\x04\b<\x10=\"\xfe\x02\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x127\n" +
 	"\arecords\x18\x02 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\x12;\n" +
 	"\boutgoing\x18\x03 \x03(\v2\x1f.cellindex.peer.v1.OutgoingMoveR\boutgoing\x123\n" +
 	"\bincoming\x18\x04 \x03(\v2\x17.cellindex.peer.v1.MoveR\bincoming\x12;\n" +
 	"\bcanceled\x18\x05 \x03(\v2\x1f.cellindex.peer.v1.CanceledMoveR\bcanceled\x126\n" +
-	"\bdisputes\x18\x06 \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\"\x86\x02\n" +
+	"\bdisputes\x18\x06 \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\x12=\n" +
+	"\tretention\x18\x14 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\"\x86\x02\n" +
 	"\aDispute\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.SpanRecordR\x06record\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x19\n" +
@@ -1656,7 +1674,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x9f\x03\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xc6\x03\n" +
 	"\n" +
 	"SpanRecord\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x12\n" +
@@ -1668,7 +1686,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\vresume_time\x18\x06 \x01(\x03R\n" +
 	"resumeTime\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\t \x01(\x06R\thistoryId\x12\x18\n" +
+	"history_id\x18\t \x01(\x06R\thistoryId\x12%\n" +
+	"\x0ehandover_epoch\x18\x0e \x01(\x04R\rhandoverEpoch\x12\x18\n" +
 	"\alineage\x18\n" +
 	" \x01(\x03R\alineage\x12.\n" +
 	"\x13lineage_resume_time\x18\v \x01(\x03R\x11lineageResumeTime\x12*\n" +
@@ -1833,38 +1852,39 @@ var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
 	6,  // 3: cellindex.peer.v1.Ownership.incoming:type_name -> cellindex.peer.v1.Move
 	8,  // 4: cellindex.peer.v1.Ownership.canceled:type_name -> cellindex.peer.v1.CanceledMove
 	3,  // 5: cellindex.peer.v1.Ownership.disputes:type_name -> cellindex.peer.v1.Dispute
-	5,  // 6: cellindex.peer.v1.Dispute.record:type_name -> cellindex.peer.v1.SpanRecord
-	4,  // 7: cellindex.peer.v1.Dispute.version:type_name -> cellindex.peer.v1.CopyVersion
-	20, // 8: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
-	20, // 9: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
-	6,  // 10: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
-	0,  // 11: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	9,  // 12: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
-	5,  // 13: cellindex.peer.v1.MoveReceipt.records:type_name -> cellindex.peer.v1.SpanRecord
-	5,  // 14: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
-	21, // 15: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
-	21, // 16: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
-	7,  // 17: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
-	6,  // 18: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
-	14, // 19: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
-	15, // 20: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
-	17, // 21: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
-	3,  // 22: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
-	19, // 23: cellindex.peer.v1.CellReport.retention:type_name -> cellindex.v1.RetentionSettings
-	22, // 24: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
-	23, // 25: cellindex.peer.v1.CellReport.stopped_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	13, // 26: cellindex.peer.v1.CellReport.backup_end:type_name -> cellindex.peer.v1.BackupEnd
-	24, // 27: cellindex.peer.v1.CellReport.release_limit:type_name -> cellindex.peer.v1.ReleaseLimitStatus
-	16, // 28: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
-	18, // 29: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
-	18, // 30: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	21, // 31: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
-	18, // 32: cellindex.peer.v1.CellContents.partitions:type_name -> cellindex.peer.v1.BucketSize
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	19, // 6: cellindex.peer.v1.Ownership.retention:type_name -> cellindex.v1.RetentionSettings
+	5,  // 7: cellindex.peer.v1.Dispute.record:type_name -> cellindex.peer.v1.SpanRecord
+	4,  // 8: cellindex.peer.v1.Dispute.version:type_name -> cellindex.peer.v1.CopyVersion
+	20, // 9: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
+	20, // 10: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
+	6,  // 11: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
+	0,  // 12: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
+	9,  // 13: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
+	5,  // 14: cellindex.peer.v1.MoveReceipt.records:type_name -> cellindex.peer.v1.SpanRecord
+	5,  // 15: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
+	21, // 16: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
+	21, // 17: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
+	7,  // 18: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
+	6,  // 19: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
+	14, // 20: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
+	15, // 21: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
+	17, // 22: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
+	3,  // 23: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
+	19, // 24: cellindex.peer.v1.CellReport.retention:type_name -> cellindex.v1.RetentionSettings
+	22, // 25: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
+	23, // 26: cellindex.peer.v1.CellReport.stopped_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	13, // 27: cellindex.peer.v1.CellReport.backup_end:type_name -> cellindex.peer.v1.BackupEnd
+	24, // 28: cellindex.peer.v1.CellReport.release_limit:type_name -> cellindex.peer.v1.ReleaseLimitStatus
+	16, // 29: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
+	18, // 30: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
+	18, // 31: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
+	21, // 32: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
+	18, // 33: cellindex.peer.v1.CellContents.partitions:type_name -> cellindex.peer.v1.BucketSize
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_cell_proto_init() }

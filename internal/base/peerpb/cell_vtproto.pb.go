@@ -89,6 +89,13 @@ func (m *Ownership) CloneVT() *Ownership {
 		}
 		r.Disputes = tmpContainer
 	}
+	if rhs := m.Retention; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RetentionSettings }); ok {
+			r.Retention = vtpb.CloneVT()
+		} else {
+			r.Retention = proto.Clone(rhs).(*v1.RetentionSettings)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -154,6 +161,7 @@ func (m *SpanRecord) CloneVT() *SpanRecord {
 	r.SkippedTime = m.SkippedTime
 	r.ResumeTime = m.ResumeTime
 	r.HistoryId = m.HistoryId
+	r.HandoverEpoch = m.HandoverEpoch
 	r.Lineage = m.Lineage
 	r.LineageResumeTime = m.LineageResumeTime
 	r.LostReleaseTime = m.LostReleaseTime
@@ -712,6 +720,15 @@ func (this *Ownership) EqualVT(that *Ownership) bool {
 			}
 		}
 	}
+	if equal, ok := interface{}(this.Retention).(interface {
+		EqualVT(*v1.RetentionSettings) bool
+	}); ok {
+		if !equal.EqualVT(that.Retention) {
+			return false
+		}
+	} else if !proto.Equal(this.Retention, that.Retention) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -828,6 +845,9 @@ func (this *SpanRecord) EqualVT(that *SpanRecord) bool {
 		return false
 	}
 	if this.LostReleaseElapsedTime != that.LostReleaseElapsedTime {
+		return false
+	}
+	if this.HandoverEpoch != that.HandoverEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1582,6 +1602,30 @@ func (m *Ownership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Retention != nil {
+		if vtmsg, ok := interface{}(m.Retention).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Retention)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.Disputes) > 0 {
 		for iNdEx := len(m.Disputes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Disputes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1825,6 +1869,11 @@ func (m *SpanRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HandoverEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoverEpoch))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.LostReleaseElapsedTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostReleaseElapsedTime))
@@ -3075,6 +3124,16 @@ func (m *Ownership) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Retention != nil {
+		if size, ok := interface{}(m.Retention).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Retention)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3179,6 +3238,9 @@ func (m *SpanRecord) SizeVT() (n int) {
 	}
 	if m.LostReleaseElapsedTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostReleaseElapsedTime))
+	}
+	if m.HandoverEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandoverEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4012,6 +4074,50 @@ func (m *Ownership) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Retention == nil {
+				m.Retention = &v1.RetentionSettings{}
+			}
+			if unmarshal, ok := interface{}(m.Retention).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Retention); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4634,6 +4740,25 @@ func (m *SpanRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostReleaseElapsedTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoverEpoch", wireType)
+			}
+			m.HandoverEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoverEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

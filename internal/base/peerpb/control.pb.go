@@ -538,7 +538,7 @@ var File_internal_base_peerpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/base/peerpb/control.proto\x12\x11cellindex.peer.v1\x1a\x1capi/cellindex/v1/admin.proto\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1bapi/cellindex/v1/move.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a(internal/base/peerpb/release_limit.proto\"[\n" +
+	"\"internal/base/peerpb/control.proto\x12\x11cellindex.peer.v1\x1a\x1capi/cellindex/v1/admin.proto\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1bapi/cellindex/v1/bulk.proto\x1a\x1bapi/cellindex/v1/move.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a(internal/base/peerpb/release_limit.proto\"[\n" +
 	"\x13RegisterNodeRequest\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.cellindex.v1.RoutingNodeR\x04node\x12\x15\n" +
 	"\x06is_new\x18\x02 \x01(\bR\x05isNew\"\x16\n" +
@@ -584,11 +584,12 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\x05cells\x18\x03 \x03(\tR\x05cells\":\n" +
 	"\x0eAnonymousClaim\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes2\xb5\x02\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes2\x92\x03\n" +
 	"\x0eControlService\x12_\n" +
 	"\fRegisterNode\x12&.cellindex.peer.v1.RegisterNodeRequest\x1a'.cellindex.peer.v1.RegisterNodeResponse\x12b\n" +
 	"\x11CloseReleaseLimit\x12+.cellindex.peer.v1.CloseReleaseLimitRequest\x1a .cellindex.peer.v1.ReleaseRecord\x12^\n" +
-	"\x0fCommitRetention\x12$.cellindex.v1.UpdateRetentionRequest\x1a%.cellindex.v1.UpdateRetentionResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
+	"\x0fCommitRetention\x12$.cellindex.v1.UpdateRetentionRequest\x1a%.cellindex.v1.UpdateRetentionResponse\x12[\n" +
+	"\x0eCommitHandover\x12#.cellindex.v1.RecordHandoverRequest\x1a$.cellindex.v1.RecordHandoverResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
 	file_internal_base_peerpb_control_proto_rawDescOnce sync.Once
@@ -620,8 +621,10 @@ var file_internal_base_peerpb_control_proto_goTypes = []any{
 	(*v1.RetentionSettings)(nil),       // 13: cellindex.v1.RetentionSettings
 	(*CloseReleaseLimitRequest)(nil),   // 14: cellindex.peer.v1.CloseReleaseLimitRequest
 	(*v1.UpdateRetentionRequest)(nil),  // 15: cellindex.v1.UpdateRetentionRequest
-	(*ReleaseRecord)(nil),              // 16: cellindex.peer.v1.ReleaseRecord
-	(*v1.UpdateRetentionResponse)(nil), // 17: cellindex.v1.UpdateRetentionResponse
+	(*v1.RecordHandoverRequest)(nil),   // 16: cellindex.v1.RecordHandoverRequest
+	(*ReleaseRecord)(nil),              // 17: cellindex.peer.v1.ReleaseRecord
+	(*v1.UpdateRetentionResponse)(nil), // 18: cellindex.v1.UpdateRetentionResponse
+	(*v1.RecordHandoverResponse)(nil),  // 19: cellindex.v1.RecordHandoverResponse
 }
 var file_internal_base_peerpb_control_proto_depIdxs = []int32{
 	7,  // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
@@ -638,11 +641,13 @@ var file_internal_base_peerpb_control_proto_depIdxs = []int32{
 	0,  // 11: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
 	14, // 12: cellindex.peer.v1.ControlService.CloseReleaseLimit:input_type -> cellindex.peer.v1.CloseReleaseLimitRequest
 	15, // 13: cellindex.peer.v1.ControlService.CommitRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	1,  // 14: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
-	16, // 15: cellindex.peer.v1.ControlService.CloseReleaseLimit:output_type -> cellindex.peer.v1.ReleaseRecord
-	17, // 16: cellindex.peer.v1.ControlService.CommitRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
+	16, // 14: cellindex.peer.v1.ControlService.CommitHandover:input_type -> cellindex.v1.RecordHandoverRequest
+	1,  // 15: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
+	17, // 16: cellindex.peer.v1.ControlService.CloseReleaseLimit:output_type -> cellindex.peer.v1.ReleaseRecord
+	18, // 17: cellindex.peer.v1.ControlService.CommitRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	19, // 18: cellindex.peer.v1.ControlService.CommitHandover:output_type -> cellindex.v1.RecordHandoverResponse
+	15, // [15:19] is the sub-list for method output_type
+	11, // [11:15] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name

@@ -23,6 +23,7 @@ const (
 	ControlService_RegisterNode_FullMethodName      = "/cellindex.peer.v1.ControlService/RegisterNode"
 	ControlService_CloseReleaseLimit_FullMethodName = "/cellindex.peer.v1.ControlService/CloseReleaseLimit"
 	ControlService_CommitRetention_FullMethodName   = "/cellindex.peer.v1.ControlService/CommitRetention"
+	ControlService_CommitHandover_FullMethodName    = "/cellindex.peer.v1.ControlService/CommitHandover"
 )
 
 // ControlServiceClient is the client API for ControlService service.
@@ -37,6 +38,8 @@ type ControlServiceClient interface {
 	CloseReleaseLimit(ctx context.Context, in *CloseReleaseLimitRequest, opts ...grpc.CallOption) (*ReleaseRecord, error)
 	// CommitRetention is BackupService.UpdateRetention, forwarded by the node that has received it.
 	CommitRetention(ctx context.Context, in *v1.UpdateRetentionRequest, opts ...grpc.CallOption) (*v1.UpdateRetentionResponse, error)
+	// CommitHandover is BulkService.RecordHandover, forwarded in the same way.
+	CommitHandover(ctx context.Context, in *v1.RecordHandoverRequest, opts ...grpc.CallOption) (*v1.RecordHandoverResponse, error)
 }
 
 type controlServiceClient struct {
@@ -77,6 +80,16 @@ func (c *controlServiceClient) CommitRetention(ctx context.Context, in *v1.Updat
 	return out, nil
 }
 
+func (c *controlServiceClient) CommitHandover(ctx context.Context, in *v1.RecordHandoverRequest, opts ...grpc.CallOption) (*v1.RecordHandoverResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.RecordHandoverResponse)
+	err := c.cc.Invoke(ctx, ControlService_CommitHandover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServiceServer is the server API for ControlService service.
 // All implementations must embed UnimplementedControlServiceServer
 // for forward compatibility.
@@ -89,6 +102,8 @@ type ControlServiceServer interface {
 	CloseReleaseLimit(context.Context, *CloseReleaseLimitRequest) (*ReleaseRecord, error)
 	// CommitRetention is BackupService.UpdateRetention, forwarded by the node that has received it.
 	CommitRetention(context.Context, *v1.UpdateRetentionRequest) (*v1.UpdateRetentionResponse, error)
+	// CommitHandover is BulkService.RecordHandover, forwarded in the same way.
+	CommitHandover(context.Context, *v1.RecordHandoverRequest) (*v1.RecordHandoverResponse, error)
 	mustEmbedUnimplementedControlServiceServer()
 }
 
@@ -107,6 +122,9 @@ func (UnimplementedControlServiceServer) CloseReleaseLimit(context.Context, *Clo
 }
 func (UnimplementedControlServiceServer) CommitRetention(context.Context, *v1.UpdateRetentionRequest) (*v1.UpdateRetentionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitRetention not implemented")
+}
+func (UnimplementedControlServiceServer) CommitHandover(context.Context, *v1.RecordHandoverRequest) (*v1.RecordHandoverResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CommitHandover not implemented")
 }
 func (UnimplementedControlServiceServer) mustEmbedUnimplementedControlServiceServer() {}
 func (UnimplementedControlServiceServer) testEmbeddedByValue()                        {}
@@ -183,6 +201,24 @@ func _ControlService_CommitRetention_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControlService_CommitHandover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.RecordHandoverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServiceServer).CommitHandover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControlService_CommitHandover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServiceServer).CommitHandover(ctx, req.(*v1.RecordHandoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ControlService_ServiceDesc is the grpc.ServiceDesc for ControlService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -201,6 +237,10 @@ var ControlService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CommitRetention",
 			Handler:    _ControlService_CommitRetention_Handler,
+		},
+		{
+			MethodName: "CommitHandover",
+			Handler:    _ControlService_CommitHandover_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

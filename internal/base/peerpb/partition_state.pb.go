@@ -33,6 +33,7 @@ type BucketState struct {
 	Generation     uint64                  `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	CreationTimeMs int64                   `protobuf:"varint,6,opt,name=creation_time_ms,json=creationTimeMs,proto3" json:"creation_time_ms,omitempty"`
 	Configuration  *v1.BucketConfiguration `protobuf:"bytes,7,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	DemotionCount  uint64                  `protobuf:"varint,12,opt,name=demotion_count,json=demotionCount,proto3" json:"demotion_count,omitempty"`
 	// The import that is filling the bucket, or has filled it.
 	LastImport *ImportState `protobuf:"bytes,30,opt,name=last_import,json=lastImport,proto3" json:"last_import,omitempty"`
 	// The first phase of DeleteBucket: only an empty partition adopts the state, and then refuses writes.
@@ -126,6 +127,13 @@ func (x *BucketState) GetConfiguration() *v1.BucketConfiguration {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *BucketState) GetDemotionCount() uint64 {
+	if x != nil {
+		return x.DemotionCount
+	}
+	return 0
 }
 
 func (x *BucketState) GetLastImport() *ImportState {
@@ -339,7 +347,7 @@ var File_internal_base_peerpb_partition_state_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_partition_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/base/peerpb/partition_state.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/bucket.proto\"\xa8\x04\n" +
+	"*internal/base/peerpb/partition_state.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/bucket.proto\"\xcf\x04\n" +
 	"\vBucketState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
@@ -349,7 +357,8 @@ const file_internal_base_peerpb_partition_state_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12(\n" +
 	"\x10creation_time_ms\x18\x06 \x01(\x03R\x0ecreationTimeMs\x12G\n" +
-	"\rconfiguration\x18\a \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\x12?\n" +
+	"\rconfiguration\x18\a \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\x12%\n" +
+	"\x0edemotion_count\x18\f \x01(\x04R\rdemotionCount\x12?\n" +
 	"\vlast_import\x18\x1e \x01(\v2\x1e.cellindex.peer.v1.ImportStateR\n" +
 	"lastImport\x12\x1b\n" +
 	"\tis_closed\x18\b \x01(\bR\bisClosed\x12%\n" +

@@ -31,6 +31,7 @@ func (m *BucketState) CloneVT() *BucketState {
 	r.Exists = m.Exists
 	r.Generation = m.Generation
 	r.CreationTimeMs = m.CreationTimeMs
+	r.DemotionCount = m.DemotionCount
 	r.LastImport = m.LastImport.CloneVT()
 	r.IsClosed = m.IsClosed
 	r.IsUnconfirmed = m.IsUnconfirmed
@@ -146,6 +147,9 @@ func (this *BucketState) EqualVT(that *BucketState) bool {
 		return false
 	}
 	if this.IdentifierOffset != that.IdentifierOffset {
+		return false
+	}
+	if this.DemotionCount != that.DemotionCount {
 		return false
 	}
 	if this.RestoreId != that.RestoreId {
@@ -284,6 +288,11 @@ func (m *BucketState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.DemotionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DemotionCount))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.IdentifierOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdentifierOffset))
@@ -579,6 +588,9 @@ func (m *BucketState) SizeVT() (n int) {
 	}
 	if m.IdentifierOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdentifierOffset))
+	}
+	if m.DemotionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DemotionCount))
 	}
 	if m.RestoreId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
@@ -936,6 +948,25 @@ func (m *BucketState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IdentifierOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemotionCount", wireType)
+			}
+			m.DemotionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DemotionCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -16,14 +17,15 @@ type WorkClass int
 const (
 	// OptionalWork only prepares caches.
 	OptionalWork WorkClass = iota
+	// ReliefWork is a move or split that takes calls off a busy node. It may delay them more than other work, but
+	// must not fail them. See getReliefShareLocked.
+	ReliefWork
 	// MaintenanceWork can wait for a quiet time: the copy of a replica that its cell does not lack,
 	// scrubs, backups, exports, migrations and statistics.
 	MaintenanceWork
 	// MoveWork has a pace to keep: a move or split must outpace the writes of its data, and a batch of an import
 	// its timeout.
 	MoveWork
-	// ReliefWork is MoveWork that takes calls off a busy node, and so may delay them more. See getReliefShareLocked.
-	ReliefWork
 	// RepairWork restores a missing replica or lost data.
 	RepairWork
 	// CompactionWork and FlushWork stall writes if they fall behind.
@@ -34,12 +36,13 @@ const (
 	workClassCount
 )
 
-// guaranteedShares are the fractions of the cores that each class gets however slow the calls are.
+// guaranteedShares are the fractions of the cores that each class gets however long the calls are slow.
+// Only a new backlog and ReliefWork lower them; see mustYieldLocked and maxCompactionDivisor.
 var guaranteedShares = [workClassCount]float64{
 	OptionalWork:    0.01,
+	ReliefWork:      0.02,
 	MaintenanceWork: 0.03,
 	MoveWork:        0.1,
-	ReliefWork:      0.1,
 	RepairWork:      0.2,
 	CompactionWork:  0.2,
 	FlushWork:       0.2,
@@ -54,6 +57,9 @@ const (
 	maxBudgetShare = 4
 	// urgentShare is the guaranteed share of work with an urgency of 1.
 	urgentShare = 0.8
+	// Beyond OverloadedDelay, compactions without urgency give up their guaranteed share, down to
+	// 1/maxCompactionDivisor of it. See journal/rebuild-near-capacity.md.
+	maxCompactionDivisor = 8
 
 	budgetUpdateInterval = 100 * time.Millisecond
 	// creditDuration lets a class make up for the time in which it waited for a processor.
@@ -80,12 +86,13 @@ type Budget struct {
 	measureExcessDelay func() time.Duration
 	coreCount          float64
 	idle               IdleWaiter
+	// hasRefusal is true from RecordRefusal until the next sample of the delay.
+	hasRefusal atomic.Bool
 
 	mutex       sync.Mutex
 	excessDelay time.Duration
 	updateTime  time.Time
-	// overloadStartTime is zero unless the calls are overloaded.
-	overloadStartTime time.Time
+	overload    overloadDetector
 	// paidTimes holds the time at which each class will have earned the work that it has been charged.
 	paidTimes [workClassCount]time.Time
 }
@@ -141,13 +148,15 @@ func (b *Budget) chargeWork(
 			activeShare += guaranteedShares[other]
 		}
 	}
-	share = max(
-		b.updateShareLocked(now)*guaranteedShare/activeShare,
-		guaranteedShare*math.Pow(urgentShare/guaranteedShare, urgency),
-	)
-	if class == ReliefWork {
-		share = max(share, b.getReliefShareLocked(now))
+	share = b.updateShareLocked(now) * guaranteedShare / activeShare
+	if b.mustYieldLocked(class, now) {
+		guaranteedShare = drainingShare
+	} else if class == ReliefWork {
+		share = max(share, b.getReliefShareLocked())
+	} else if class == CompactionWork {
+		guaranteedShare /= min(max(float64(b.excessDelay)/float64(OverloadedDelay), 1), maxCompactionDivisor)
 	}
+	share = max(share, guaranteedShare*math.Pow(urgentShare/guaranteedShare, urgency))
 	paidTime := &b.paidTimes[class]
 	if earliest := now.Add(-creditDuration); paidTime.Before(earliest) {
 		*paidTime = earliest
@@ -162,7 +171,7 @@ func (b *Budget) updateShareLocked(now time.Time) float64 {
 		decay := math.Exp2(-float64(elapsed) / float64(2*budgetUpdateInterval))
 		b.excessDelay = max(b.measureExcessDelay(), time.Duration(float64(b.excessDelay)*decay))
 		b.updateTime = now
-		b.updateOverloadLocked(now)
+		b.overload.addSample(b.excessDelay, b.hasRefusal.Swap(false), now)
 	}
 	return float64(toleratedDelay) / float64(max(b.excessDelay, toleratedDelay/maxBudgetShare))
 }

@@ -13,8 +13,12 @@ import (
 
 const measuredDuration = 10 * time.Second
 
+// newOneCoreBudget returns a budget whose calls have had excessDelay for backlogPeriod.
 func newOneCoreBudget(excessDelay time.Duration) *Budget {
-	return &Budget{coreCount: 1, measureExcessDelay: func() time.Duration { return excessDelay }}
+	budget := &Budget{coreCount: 1, measureExcessDelay: func() time.Duration { return excessDelay }}
+	budget.GetExcessDelay()
+	time.Sleep(backlogPeriod)
+	return budget
 }
 
 // measureShare returns the fraction of simulated time for which pacer lets work run.
@@ -34,7 +38,7 @@ type testWorker struct {
 }
 
 func TestBudget_DividesTheTimeThatCallsLeave(t *testing.T) {
-	const overload = time.Second
+	const overload = OverloadedDelay
 	for name, test := range map[string]struct {
 		excessDelay, yieldDuration time.Duration
 		workers                    []testWorker
@@ -48,6 +52,12 @@ func TestBudget_DividesTheTimeThatCallsLeave(t *testing.T) {
 		"guarantees in an overload": {overload, time.Millisecond, []testWorker{
 			{OptionalWork, 0, 0.01}, {MaintenanceWork, 0, 0.03}, {RepairWork, 0, 0.2}, {CompactionWork, 0, 0.2},
 		}},
+		"compaction in a deep overload": {
+			time.Second, time.Millisecond, []testWorker{{RepairWork, 0, 0.2}, {CompactionWork, 0, 0.025}},
+		},
+		"urgent compaction in a deep overload": {
+			time.Second, time.Millisecond, []testWorker{{CompactionWork, 1, 0.8}},
+		},
 		"long run queue":         {overload, 8 * time.Millisecond, []testWorker{{RepairWork, 0, 0.2}}},
 		"half urgent compaction": {overload, 3 * time.Millisecond, []testWorker{{CompactionWork, 0.5, 0.4}}},
 		"urgent compaction beside another": {
@@ -99,7 +109,7 @@ func TestBudget_FallsAtOnceAndRecovers(t *testing.T) {
 			}
 			return bytesPerSecond
 		}
-		excessDelay = 100 * time.Millisecond
+		excessDelay = 90 * time.Millisecond
 		require.InEpsilon(t, 2*0.1*copiedBytesPerSecond, measureCopyRate(), 0.1)
 		excessDelay = 0
 		measureCopyRate()

@@ -15,8 +15,12 @@ const (
 	deferredPollInterval = 50 * time.Microsecond
 	// A loop that has not been idle for busyTimeout adds a goroutine, up to one per core.
 	busyTimeout = time.Millisecond
+	// A loop that needs several cores adds one at once if it has parallelQueueLength queued tasks for each.
+	parallelQueueLength = 3
 	// If no task has started for stallTimeout, the running ones are assumed to be blocked.
 	stallTimeout = 20 * time.Millisecond
+	// Beyond maxUnyieldingGoroutinesPerCore, several tasks have blocked, and those that can resume precede new ones.
+	maxUnyieldingGoroutinesPerCore = 2
 	// taskStackSize is rounded up to 32 KiB, which suffices for a lookup that reads the disk.
 	taskStackSize = 16 << 10
 )
@@ -57,6 +61,7 @@ type Loop struct {
 	// watchdog calls recoverFromStall, unless tasks keep postponing it. They next do at postponeTime.
 	watchdog     alarm
 	postponeTime time.Duration
+	saturation   saturationMeter
 }
 
 // NewLoop returns a loop that cannot watch file descriptors. It uses only goroutines and
@@ -139,7 +144,15 @@ func (l *Loop) addRunnerLocked() {
 	l.busyStartTime = l.readClock()
 	l.runnerCount++
 	generation := l.generation
-	l.startGoroutineLocked(func() { l.runTasks(generation) })
+	// Go runs a new goroutine before those that return from a system call. A scan of many blocks would then wait
+	// for dozens of new tasks after each disk read. See journal/bugs/cold-listing-starves.md.
+	mustYield := l.goroutineCount > maxUnyieldingGoroutinesPerCore*l.coreCount
+	l.startGoroutineLocked(func() {
+		if mustYield {
+			runtime.Gosched()
+		}
+		l.runTasks(generation)
+	})
 }
 
 // startGoroutineLocked does nothing once Close may have returned.
@@ -171,15 +184,15 @@ func growStack() {
 // runTasks is the body of a goroutine that is counted in generation. It returns once it is not needed.
 func (l *Loop) runTasks(generation uint64) {
 	l.mutex.Lock()
-	for generation == l.generation || l.runnerCount < l.coreCount {
+	for now := l.readClock(); generation == l.generation || l.runnerCount < l.coreCount; {
 		if generation != l.generation {
 			generation = l.generation
 			l.runnerCount++
 		}
-		now := l.readClock()
 		switch {
 		case l.canPollLocked() && l.isPollDueLocked(now):
 			l.pollLocked(now)
+			now = l.pollTime
 		case !l.queue.hasTasks():
 			l.runnerCount--
 			l.busyStartTime = now
@@ -189,7 +202,7 @@ func (l *Loop) runTasks(generation uint64) {
 			l.postponeWatchdogLocked(now)
 			l.startGenerationLocked() // Other goroutines may have blocked.
 		default:
-			l.runNextTaskLocked(now)
+			now = l.runNextTaskLocked(now)
 		}
 	}
 	l.mutex.Unlock()
@@ -213,15 +226,30 @@ func (l *Loop) isPollDueLocked(now time.Duration) bool {
 }
 
 // runNextTaskLocked releases the mutex during the task.
-func (l *Loop) runNextTaskLocked(now time.Duration) {
+func (l *Loop) runNextTaskLocked(now time.Duration) (endTime time.Duration) {
 	task := l.queue.takeTask(now)
+	l.saturation.recordTaskStart(l.queue.ordinary.countItems(), now)
 	l.hasBacklog = l.hasBacklog && l.queue.hasTasks()
-	if l.queue.hasTasks() && l.runnerCount < l.coreCount && now-l.busyStartTime >= busyTimeout {
+	if l.runnerCount < l.coreCount && l.needsRunnerLocked(now) {
 		l.addRunnerLocked()
 	}
+	generation := l.generation
 	l.mutex.Unlock()
 	task()
 	l.mutex.Lock()
+	endTime = l.readClock()
+	// A task that has outlasted its generation may have been blocked.
+	if generation == l.generation {
+		l.saturation.totalTaskDuration += endTime - now
+	}
+	return endTime
+}
+
+// needsRunnerLocked reports whether a further goroutine would repay its wake-up. A loop that needs
+// several cores is idle between bursts too, and would spend most of each waiting for busyTimeout.
+func (l *Loop) needsRunnerLocked(now time.Duration) bool {
+	return l.queue.hasTasks() && now-l.busyStartTime >= busyTimeout ||
+		l.NeedsSeveralCores() && l.queue.ordinary.countItems() >= parallelQueueLength*l.runnerCount
 }
 
 // pollLocked queues the handlers of ready descriptors, and waits for one if there is no

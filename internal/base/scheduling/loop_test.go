@@ -1,6 +1,7 @@
 package scheduling
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -43,6 +44,38 @@ func TestLoop_RunsShortTasksInOrder(t *testing.T) {
 		}
 		measureDelay(loop)
 		require.Equal(t, []int{0, 1, 2, 3, 4}, actual)
+	})
+}
+
+func TestLoop_ResumesBlockedTasksBeforeItStartsNewOnes(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const roundCount, blockedCount = 200, 4
+	runWithLoop(t, 1, func(t *testing.T, loop *Loop) {
+		var earlyCount atomic.Int64
+		for range roundCount {
+			var resumedCount atomic.Int64
+			isRead, isObserved := make(chan struct{}), make(chan struct{})
+			for range blockedCount {
+				loop.Post(func() {
+					loop.PrepareToBlock()
+					<-isRead
+					resumedCount.Add(1)
+				})
+			}
+			synctest.Wait()
+			loop.Post(func() {
+				close(isRead)
+				loop.Post(func() {
+					earlyCount.Add(resumedCount.Load())
+					close(isObserved)
+				})
+				loop.PrepareToBlock()
+				<-isObserved
+			})
+			synctest.Wait()
+		}
+		// The runtime takes one goroutine in 61 from its global queue first.
+		require.Greater(t, earlyCount.Load(), int64(roundCount*blockedCount*3/4))
 	})
 }
 

@@ -6,6 +6,9 @@
 //	REGION/forks/CELL                                  two copies of the cell have run
 //	REGION/incarnations/CELL/INCARNATION-TIME          IncarnationStart: ends the history of earlier ones
 //	REGION/restores/TIME-KEY                           HoldName: an unfinished restore of a bucket
+//	REGION/activations/REVISION, retirements/REVISION  the settings that enabled or retired the backup
+//	REGION/mirror/…                                    a second name of each fork, activation and retirement
+//	REGION/provisional/…                               written by protocol version 4, and ignored
 //	REGION/CELL/marks/INCARNATION-INDEX-…              Mark: shows the loss of the last segments
 //	REGION/CELL/snapshots/INCARNATION-INDEX-…          SnapshotName: the files of a checkpoint
 //	REGION/CELL/files/INCARNATION-TERM-SIZE-CHECKSUM   one of them

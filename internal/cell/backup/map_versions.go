@@ -73,7 +73,8 @@ func (r *Region) findMapLoss(ctx context.Context, ends []End) (*Loss, error) {
 func newMapLoss(restored *routing.Map, cause error) *Loss {
 	return &Loss{
 		Name: fmt.Sprintf("routing-map:%v", restored.Version()),
-		Description: fmt.Sprintf("the region loses the changes of its settings after routing map %v: %v",
+		Description: fmt.Sprintf("the region loses the changes of its settings after routing map %v, "+
+			"and can own buckets again that it has cut over since: %v",
 			restored.Version(), cause),
 	}
 }

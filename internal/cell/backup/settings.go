@@ -11,6 +11,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/redact"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
@@ -76,6 +77,9 @@ func UpdateSettings(
 	next.UploadInterval = cmp.Or(request.UploadInterval, previous.UploadInterval)
 	next.RestoreWindow = cmp.Or(request.RestoreWindow, previous.RestoreWindow, durationpb.New(defaultRestoreWindow))
 	next.ChangeFeed = updateChangeFeed(previous.ChangeFeed, request.ChangeFeed)
+	if request.ConfirmOwners {
+		index.ConfirmOwners(next.Handovers)
+	}
 	next.BackupEnableTime = GetEnableTime(previous)
 	if request.BackupUrl != nil && !blob.IsSameURL(*request.BackupUrl, previous.BackupUrl) {
 		next.BackupUrl = *request.BackupUrl
@@ -132,6 +136,10 @@ func ListLosses(current, proposed *cellindexv1.RetentionSettings, now time.Time)
 	if reduction := current.GarbageGracePeriod.AsDuration() - proposed.GarbageGracePeriod.AsDuration(); reduction > 0 {
 		losses = append(losses, fmt.Sprintf(
 			"Garbage would be delivered %v sooner, including locations that running reads still use.", reduction))
+	}
+	if proposed.Handovers.GetEpoch() != current.Handovers.GetEpoch() {
+		losses = append(losses, "Each recovered bucket that is no standby would accept writes and free locations, "+
+			"even if an unlisted cutover has passed it to another region.")
 	}
 	return losses
 }

@@ -69,9 +69,12 @@ func (v *Verifier) ListCells(ctx context.Context) ([]routing.CellID, error) {
 // findWindowStart returns the start of the restore window of the cell whose backup ends first, or 0 if it is unknown.
 func (v *Verifier) findWindowStart(ctx context.Context) (WallTime, error) {
 	settings := peerpb.ReadSettings(v.routingMap.ControlBackup()).Retention
+	if settings.GetBackupUrl() == "" {
+		return 0, nil
+	}
 	ends, err := v.region.FindEnds(ctx, v.routingMap)
 	ends = slices.DeleteFunc(ends, func(end End) bool { return end.Point == nil })
-	if len(ends) == 0 || settings.GetBackupUrl() == "" {
+	if len(ends) == 0 {
 		return 0, err
 	}
 	earliest := NewWallTime(slices.MinFunc(ends, func(a, b End) int { return a.Time.Compare(b.Time) }).Time)

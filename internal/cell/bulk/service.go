@@ -31,6 +31,9 @@ const (
 type Service struct {
 	cellindexv1.UnimplementedBulkServiceServer
 
+	// ForwardHandover passes a request to the control cell. RecordHandover requires it.
+	ForwardHandover func(context.Context, *cellindexv1.RecordHandoverRequest) error
+
 	// getMap and findCell may return nil.
 	getMap                  func() *routing.Map
 	findCell                func(routing.CellID) *cell.Cell
@@ -48,15 +51,19 @@ func NewService(getMap func() *routing.Map, findCell func(routing.CellID) *cell.
 	}
 }
 
-// bucketRequest is a request for one bucket in one cell.
-type bucketRequest interface {
-	GetCell() uint32
+type namedRequest interface {
 	GetAccount() string
 	GetBucket() string
 }
 
+// bucketRequest is a request for one bucket in one cell.
+type bucketRequest interface {
+	namedRequest
+	GetCell() uint32
+}
+
 // authorizeBucket returns the routing key of a bucket that the caller may access.
-func (s *Service) authorizeBucket(ctx context.Context, request bucketRequest) (routing.Key, error) {
+func (s *Service) authorizeBucket(ctx context.Context, request namedRequest) (routing.Key, error) {
 	if err := bulkcall.AuthorizeAccount(ctx, request.GetAccount()); err != nil {
 		return routing.Key{}, err
 	}

@@ -167,7 +167,7 @@ type submittedCall struct {
 	result chan cell.Result
 }
 
-func (s *submittedCall) CompleteCall(result *cell.Result) {
+func (s *submittedCall) CompleteCall(result *cell.Result, _ time.Time) {
 	received := *result
 	received.Response = indextest.ReceiveResponse(result.Response)
 	s.result <- received

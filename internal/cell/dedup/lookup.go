@@ -7,6 +7,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/prefetch"
 )
 
 // Match is what a cell retains for the request ID of a mutation.
@@ -41,6 +42,12 @@ func (r *Results) Find(reader kv.Reader, identity Identity, timeOffset time.Dura
 		return rejection, err
 	}
 	return match, err
+}
+
+// QueueEntries adds the first memory that Find reads for identity to queue.
+func (r *Results) QueueEntries(queue *prefetch.Queue, identity Identity) {
+	r.table.queueEntry(queue, identity.requestHash)
+	r.table.queueEntry(queue, identity.deriveForReuse().requestHash)
 }
 
 func (r *Results) findIdentity(reader kv.Reader, identity Identity, timeOffset time.Duration) (match Match, err error) {

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"iter"
 	"slices"
+
+	"github.com/vokara/cellindex/internal/base/prefetch"
 )
 
 const (
@@ -102,6 +104,12 @@ func (t *table) findPages(requestHash [2]uint64) iter.Seq[pageID] {
 				return
 			}
 		}
+	}
+}
+
+func (t *table) queueEntry(queue *prefetch.Queue, requestHash [2]uint64) {
+	if s, tag := t.locateShard(requestHash); s.usedCount > 0 {
+		prefetch.AddValue(queue, &s.entries[s.getFirstIndex(tag)])
 	}
 }
 

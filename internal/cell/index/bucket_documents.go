@@ -30,13 +30,13 @@ func getDocumentRevision(configuration *cellindexv1.BucketConfiguration) uint64 
 	return configuration.Revision
 }
 
-// readDocumentRevision is for a read of key that has found the bucket.
-func readDocumentRevision(view kv.Reader, partition routing.Span, key string) (uint64, error) {
+// readDocumentRevision is for a read that has found the bucket.
+func readDocumentRevision(view kv.Reader, partition routing.Span) (uint64, error) {
 	var bucket bucketReader
 	if err := bucket.load(view, partition); err != nil {
 		return 0, err
 	}
-	bucket.narrowDependencies(key)
+	bucket.dependOnHeader()
 	return bucket.documentRevision, nil
 }
 

@@ -173,10 +173,11 @@ const (
 func (r *bucketRecord) encodeHeader(buffer []byte) []byte {
 	buffer = appendField(appendField(buffer, r.account), r.name)
 	flags := selectFlag(r.exists, existsFlag) | selectFlag(r.hasObjectLock, objectLockFlag)
-	flags |= selectFlag(r.roleChangeCount != 0, standbyFlag)
+	hasStandbyFields := r.standbyFields != standbyFields{}
+	flags |= selectFlag(hasStandbyFields, standbyFlag)
 	flags |= selectFlag(r.feed.isEnabled, feedFlag) | selectFlag(r.feed.hasBeenEnabled, feedStateFlag)
 	buffer = append(buffer, flags|selectFlag(r.documentRevision != 0, documentsFlag), byte(r.versioning))
-	if r.roleChangeCount != 0 {
+	if hasStandbyFields {
 		buffer = r.standbyFields.encode(buffer)
 	}
 	if r.hasObjectLock {

@@ -111,6 +111,7 @@ func (e *Evaluator) ExchangeBucketState(
 		Exists: bucket.exists, Generation: bucket.generation, CreationTimeMs: bucket.creationTimeMs,
 		Configuration: configuration, IsClosed: bucket.isClosed, IsUnconfirmed: bucket.isUnconfirmed(scope.HistoryID),
 		LastSequence: uint64(bucket.lastSequence), IdentifierOffset: bucket.identifierOffset,
+		DemotionCount: bucket.demotionCount,
 	}}
 	err = cmp.Or(err, bucket.describeImport(result))
 	refusal := cmp.Or(bucket.checkNoVersions(), bucket.checkUploadCount())
@@ -131,12 +132,20 @@ func (b *bucketWriter) receiveState(received *peerpb.BucketState, historyID uint
 		b.identifierOffset, b.modified = max(b.identifierOffset, received.IdentifierOffset), true
 	}
 	if revision := sequence(received.Revision); revision > b.stateRevision {
-		if err := b.adoptState(received); err != nil {
+		adopt := b.adoptState
+		if b.isUnconfirmed(historyID) {
+			adopt = b.adoptStateAfterRecovery
+		}
+		if err := adopt(received); err != nil {
 			return err
 		}
 	}
 	// Other partitions hear only from the first, which confirms itself by FinishPublication.
 	isConfirmed := b.start != "" && !received.IsUnconfirmed && sequence(received.Revision) == b.stateRevision
+	// Only the first partition shows a lost demotion, and can end it.
+	if isConfirmed && b.exists && b.demotionCount < b.demotionCheck.minDemotionCount {
+		return b.becomeLostStandby()
+	}
 	if isConfirmed && b.isUnconfirmed(historyID) {
 		b.confirmState(historyID)
 	}
@@ -209,6 +218,7 @@ func (b *bucketWriter) writeState(received *peerpb.BucketState) error {
 	b.account, b.name, b.exists = []byte(received.Account), []byte(received.Name), received.Exists
 	b.generation, b.creationTimeMs, b.isClosed = received.Generation, received.CreationTimeMs, received.IsClosed
 	b.stateRevision, b.isUnpublished, b.modified = sequence(received.Revision), b.start == "" && b.end != "", true
+	b.setDemotionCount(received.DemotionCount)
 	configuration := cmp.Or(received.Configuration.CloneVT(), &cellindexv1.BucketConfiguration{})
 	return errors.Join(b.adoptRestore(received), b.adoptConfiguration(configuration))
 }

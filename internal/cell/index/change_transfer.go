@@ -23,7 +23,8 @@ func (b *bucketReader) planChangeTransfer(step *TransferStep, remaining Migratio
 		remaining.ScanCount--
 		if slices.ContainsFunc(chunk.items, b.leavesChangeSource) {
 			step.changeChunks = append(step.changeChunks, start)
-			remaining.WriteSize -= int(chunk.sumItemSizes()) + changeChunkOverhead
+			size := int(chunk.sumItemSizes()) + changeChunkOverhead
+			step.WriteSize, remaining.WriteSize = step.WriteSize+size, remaining.WriteSize-size
 		}
 		step.nextChange = changePosition{Time: start.Time, Ordinal: start.Ordinal + maxChangeChunkCount}
 		return nil

@@ -57,6 +57,9 @@ func (b *bucketWriter) updateConfiguration(update configurationUpdate) error {
 
 // writeConfiguration stores no record for revision 0, whose only setting is in the bucketRecord.
 func (b *bucketWriter) writeConfiguration(next *cellindexv1.BucketConfiguration) error {
+	if b.isStandby() && next.Standby == nil {
+		b.promotionTime = b.changeTime
+	}
 	b.copySettings(next)
 	b.modified = true
 	if next.Revision == 0 {

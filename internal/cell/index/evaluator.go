@@ -73,6 +73,7 @@ func (e *Evaluator) Evaluate(
 	bucket.setScope(scope)
 	if !bucket.isStored() { // Even a rejection can write the record.
 		bucket.account, bucket.name = []byte(request.Account()), []byte(request.Bucket())
+		bucket.demotionCheck = scope.findDemotionCheck(&bucket.bucketReader) // It depends on the account.
 	}
 	previousGarbageSize := len(bucket.pendingGarbage)
 	var response *cellindexv1.Response
@@ -176,6 +177,7 @@ type bucketWriter struct {
 	offers           *OfferLog
 	revision         Revision
 	clocks           VoterClocks
+	demotionCheck    demotionCheck
 	// changeTime is the span time with its jumps.
 	changeTime           time.Duration
 	hasDefaultChangeFeed bool
@@ -202,6 +204,7 @@ type bucketWriter struct {
 func (b *bucketWriter) setScope(scope Scope) {
 	b.offers, b.clocks, b.histories = scope.Offers, scope.Clocks, nil
 	b.changeTime, b.hasDefaultChangeFeed = scope.Time, scope.HasDefaultChangeFeed
+	b.demotionCheck = scope.findDemotionCheck(&b.bucketReader)
 	b.spanTime, b.revision = scope.Time-scope.SkippedTime, scope.Revision
 	b.wallTimeMs, b.minIdentifier = scope.WallTime.UnixMilli(), scope.MinIdentifier
 	b.identifierClass, b.protocolVersion = scope.IdentifierClass, scope.ProtocolVersion
@@ -218,7 +221,7 @@ func (b *bucketWriter) evaluateRequest(request *cellindexv1.Request) (*cellindex
 	if err := b.checkBucket(request); err != nil {
 		return nil, err
 	}
-	if err := b.checkStandbyWriter(request); err != nil {
+	if err := b.checkRole(request); err != nil {
 		return nil, err
 	}
 	if err := b.preparePromotions(request); err != nil {

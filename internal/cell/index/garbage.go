@@ -216,7 +216,8 @@ func FindOfferedLocation(request *cellindexv1.Request) []byte { return findOffer
 
 // discardOffer records the location of a rejected request, whose bucket_id is requestedID.
 func (b *bucketWriter) discardOffer(rejected offer, requestedID string) {
-	if len(rejected.location) == 0 || b.isStandby() { // The caller can offer it to the standby's owner.
+	// The caller can offer it to the standby's owner.
+	if len(rejected.location) == 0 || b.isStandby() || b.hasLostDemotion(b.demotionCheck) {
 		return
 	}
 	item := garbageItem{generation: b.generation, records: totals{1, rejected.size}, location: rejected.location}
@@ -246,7 +247,7 @@ func (b *bucketWriter) discardLocation(key string, location []byte, size int64) 
 
 func (b *bucketWriter) discardParts(key string, upload sequence, parts totals) {
 	if parts.count > 0 {
-		b.addGarbage(key, garbageItem{generation: b.generation, records: parts, upload: upload})
+		b.addGarbage(key, garbageItem{generation: b.getUploadGeneration(upload), records: parts, upload: upload})
 	}
 }
 

@@ -59,8 +59,8 @@ type garbageFetch struct {
 	scanned routing.Span
 	limit   int
 	// Chunks up to dueTime have passed their grace period.
-	dueTime         time.Duration
-	backupStartTime time.Time
+	dueTime time.Duration
+	scope   *Scope
 	// bucket and owner are those of the last record.
 	bucket    bucketReader
 	owner     bucketID
@@ -78,12 +78,12 @@ func FetchGarbage(
 		return nil, err
 	}
 	fetch := garbageFetch{
-		GarbagePage:     GarbagePage{revision: scope.Revision, owned: scope.Span},
-		view:            view,
-		start:           start,
-		limit:           min(cmp.Or(int(request.MaxRecords), maxPageSize), maxPageSize),
-		dueTime:         scope.Time - scope.SkippedTime - scope.GarbageGracePeriod,
-		backupStartTime: scope.BackupStartTime,
+		GarbagePage: GarbagePage{revision: scope.Revision, owned: scope.Span},
+		view:        view,
+		start:       start,
+		limit:       min(cmp.Or(int(request.MaxRecords), maxPageSize), maxPageSize),
+		dueTime:     scope.Time - scope.SkippedTime - scope.GarbageGracePeriod,
+		scope:       &scope,
 	}
 	fetch.scanned, _ = start.limitSpan(requested).Intersect(scope.Span)
 	bounds := encodeSpanRange(garbageKeyspace, routing.Span{First: fetch.scanned.First, Last: fetch.scanned.Last})
@@ -192,7 +192,10 @@ func (f *garbageFetch) isChunkDue(routingKey routing.Key, encoded []byte) (bool,
 	if err != nil || f.bucket.checkBounds(partition) != nil || f.bucket.transfer != nil || f.bucket.withholdsGarbage {
 		return false, err
 	}
-	if isHeld, err := hasRestoreHold(f.view, partition.Start(), f.backupStartTime); isHeld || err != nil {
+	if f.bucket.hasLostDemotion(f.scope.findDemotionCheck(&f.bucket)) {
+		return false, nil
+	}
+	if isHeld, err := hasRestoreHold(f.view, partition.Start(), f.scope.BackupStartTime); isHeld || err != nil {
 		return false, err
 	}
 	isWithheld, err := hasIncompleteImport(f.view, partition.Start())

@@ -85,7 +85,7 @@ func (b *bucketReader) getSourceStream() routing.Position {
 
 // ownsItem is false for an item that awaits pruningStream. One without a key may belong to any partition.
 func (b *bucketReader) ownsItem(item *garbageItem) bool {
-	return !b.hasBeenSplit || (item.hasKey() && b.containsKey(string(item.key)))
+	return !b.hasBeenSplit || (item.hasKey() && isInKeyRange(item.key, b.start, b.end))
 }
 
 // leavesSourceStream reports whether the transfer moves or deletes item.
@@ -133,6 +133,8 @@ type TransferStep struct {
 	nextChange    changePosition
 	// IsLast means that the scan has reached the end of the source stream.
 	IsLast bool
+	// WriteSize is the size of the chunks that the step rewrites.
+	WriteSize int
 }
 
 // PlanGarbageTransfer returns the next step for the partition at start, or nil if it has no transfer.
@@ -172,6 +174,7 @@ func (b *bucketReader) planTransferStep(remaining MigrationLimits) (*TransferSte
 		}
 		if writeCount > 0 {
 			step.chunks = append(step.chunks, number)
+			step.WriteSize += size
 			remaining.WriteCount, remaining.WriteSize = remaining.WriteCount-writeCount, remaining.WriteSize-size
 		}
 		return nil
@@ -190,8 +193,9 @@ func (e *Evaluator) ApplyGarbageTransfer(transaction kv.Transaction, step *Trans
 }
 
 func (b *bucketWriter) applyTransferStep(step *TransferStep) error {
+	var buffers transferBuffers
 	for _, number := range step.chunks {
-		if err := b.transferChunk(number); err != nil {
+		if err := b.transferChunk(number, &buffers); err != nil {
 			return err
 		}
 	}
@@ -212,17 +216,27 @@ func (b *bucketWriter) applyTransferStep(step *TransferStep) error {
 	return nil
 }
 
+// transferBuffers lets the chunks of a step share the memory of their decoded items.
+type transferBuffers struct {
+	chunk garbageChunk
+	moved []garbageItem
+}
+
 // transferChunk reads the chunk again, because an acknowledgement can have changed it since the plan.
-func (b *bucketWriter) transferChunk(number sequence) error {
+func (b *bucketWriter) transferChunk(number sequence, buffers *transferBuffers) error {
 	source, destination := b.getSourceStream(), b.getStart()
 	if b.transfer.mode == dividingStream {
 		destination = b.getPosition(b.transfer.boundary)
 	}
-	chunk, err := readChunk(b.reader, encodeChunkKey(source, number))
-	if err != nil {
+	encoded, found, err := b.reader.Get(encodeChunkKey(source, number))
+	if !found {
 		return err
 	}
-	var kept, moved []garbageItem
+	chunk := &buffers.chunk
+	if err := chunk.decode(encoded); err != nil {
+		return err
+	}
+	kept, moved := chunk.items[:0], buffers.moved[:0]
 	for _, item := range chunk.items {
 		if !b.leavesSourceStream(&item) {
 			kept = append(kept, item)
@@ -235,8 +249,8 @@ func (b *bucketWriter) transferChunk(number sequence) error {
 			return err
 		}
 	}
-	chunk.items = kept
-	b.writeChunk(encodeChunkKey(source, number), &chunk)
+	chunk.items, buffers.moved = kept, moved
+	b.writeChunk(encodeChunkKey(source, number), chunk)
 	if len(moved) == 0 {
 		return nil
 	}
@@ -245,7 +259,7 @@ func (b *bucketWriter) transferChunk(number sequence) error {
 	if len(joined.items) == 0 || chunk.spanTime > joined.spanTime {
 		joined.spanTime = chunk.spanTime
 	}
-	joined.wallTimeMs, joined.items = max(joined.wallTimeMs, chunk.wallTimeMs), append(joined.items, moved...)
+	joined.wallTimeMs, joined.items = max(joined.wallTimeMs, chunk.wallTimeMs), append(moved, joined.items...)
 	slices.SortFunc(joined.items, func(x, y garbageItem) int {
 		return cmp.Or(cmp.Compare(x.ordinal, y.ordinal), bytes.Compare(x.key, y.key))
 	})

@@ -3,6 +3,7 @@ package index
 import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/prefetch"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -14,11 +15,17 @@ type getObjectReply struct {
 	object   cellindexv1.Object
 }
 
+// QueueResponse adds response, which may be nil, to queue. That of a GET includes its nested messages.
+func QueueResponse(queue *prefetch.Queue, response *cellindexv1.Response) {
+	prefetch.AddEnclosing[getObjectReply](queue, response)
+}
+
 func (r *Reader) getObject(
 	view kv.Reader,
-	partition routing.Span,
+	scope Scope,
 	request *cellindexv1.GetObjectRequest,
 ) (*cellindexv1.Response, error) {
+	partition := scope.getPartition()
 	target, err := r.findRequestedEntry(view, partition, request)
 	if err != nil {
 		return nil, err
@@ -32,7 +39,7 @@ func (r *Reader) getObject(
 		return nil, err
 	}
 	if request.IncludeConfigurationRevision {
-		if reply.response.ConfigurationRevision, err = readDocumentRevision(view, partition, request.Key); err != nil {
+		if reply.response.ConfigurationRevision, err = readDocumentRevision(view, partition); err != nil {
 			return nil, err
 		}
 	}
@@ -65,25 +72,32 @@ func (r *Reader) findRequestedEntry(
 	if err := bucket.open(view, partition, request.Account, request.Bucket); err != nil {
 		return entry{}, err
 	}
-	if readCurrentFirst {
+	if request.VersionId == "" {
 		bucket.narrowDependencies(request.Key)
+	}
+	if readCurrentFirst {
 		return bucket.findLatestMarker(request.Key)
 	}
 	r.names.add(names)
 	return bucket.findEntry(request.Key, request.VersionId)
 }
 
-// narrowDependencies keeps a follower's GET of an absent key from waiting for the writes to other keys,
-// which all change the bucket's counters. Such a GET uses only deleteMarkerCount, and only to skip
-// reading the key's marker. Call it directly after open.
-func (b *bucketReader) narrowDependencies(key string) {
-	reads, isRecorded := b.reader.(*kv.ReadSet)
-	if !isRecorded {
-		return
-	}
+// dependOnHeader keeps a follower's read from waiting for the writes to other keys, which all change the
+// bucket's counters. Call it directly after open, if the read uses no field outside the record's header.
+func (b *bucketReader) dependOnHeader() {
 	const typicalHeaderSize = 64
-	reads.NarrowLastGet(b.encodeHeader(make([]byte, 0, typicalHeaderSize)))
-	reads.AddKey(encodeHistoryKey(b.routingKey, key, latestMarkerSlot))
+	if reads, isRecorded := b.reader.(*kv.ReadSet); isRecorded {
+		reads.NarrowLastGet(b.encodeHeader(make([]byte, 0, typicalHeaderSize)))
+	}
+}
+
+// narrowDependencies is dependOnHeader for a read of the latest entry of key. Such a read also uses
+// deleteMarkerCount, but only to skip reading the key's marker.
+func (b *bucketReader) narrowDependencies(key string) {
+	b.dependOnHeader()
+	if reads, isRecorded := b.reader.(*kv.ReadSet); isRecorded {
+		reads.AddKey(encodeHistoryKey(b.routingKey, key, latestMarkerSlot))
+	}
 }
 
 // checkIsReadable returns S3's error for a GET of a missing entry or a delete marker.

@@ -125,7 +125,9 @@ func (e *Evaluator) BeginImport(
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(bucket.checkNames(request.Account, request.Bucket), bucket.checkNoIncompleteImport()); err != nil {
+	err = cmp.Or(bucket.checkNames(request.Account, request.Bucket), bucket.checkNoIncompleteImport(),
+		bucket.checkHasNoCheckpoint())
+	if err != nil {
 		return err
 	}
 	if !bucket.isPartial() || bucket.isUnpublished || bucket.isUnconfirmed(scope.HistoryID) ||

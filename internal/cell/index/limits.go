@@ -1,6 +1,6 @@
 package index
 
-// Sizes are in bytes. docs/limits.md lists these limits for users.
+// Sizes are in bytes. docs/reference/limits.md lists these limits for users.
 const (
 	maxAccountSize    = 128
 	minBucketNameSize = 3

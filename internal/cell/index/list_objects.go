@@ -6,29 +6,24 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// listObjects reads the bucket record only if the page does not prove that the bucket exists.
-func (r *Reader) listObjects(
+func answerListObjects(
 	view kv.Reader,
-	partition routing.Span,
+	scope Scope,
 	request *cellindexv1.ListObjectsRequest,
 ) (*cellindexv1.Response, error) {
+	partition := scope.getPartition()
 	bucket := bucketReader{reader: view, routingKey: partition.First, start: partition.StartKey}
 	bucket.end = partition.EndKey
 	response, err := bucket.listObjects(request)
 	if err != nil {
 		return nil, err
 	}
-	names := bindNames(view, partition.Start(), request.Account, request.Bucket)
-	if len(response.Objects)+len(response.CommonPrefixes) == 0 || !r.names.contains(names) {
-		if err := bucket.open(view, partition, request.Account, request.Bucket); err != nil {
-			return nil, err
-		}
-		r.names.add(names)
+	if err := bucket.open(view, partition, request.Account, request.Bucket); err != nil {
+		return nil, err
 	}
+	bucket.dependOnHeader()
 	if request.IncludeConfigurationRevision {
-		if response.ConfigurationRevision, err = readDocumentRevision(view, partition, request.Prefix); err != nil {
-			return nil, err
-		}
+		response.ConfigurationRevision = bucket.documentRevision
 	}
 	return response.Envelope(), nil
 }

@@ -72,6 +72,7 @@ func (b *bucketWriter) addRecord(upper *bucketRecord) {
 	b.hasLostAllRows = b.hasLostAllRows || upper.hasLostAllRows
 	b.lastSequence = max(b.lastSequence, upper.lastSequence)
 	b.lastDisownedChunk = max(b.lastDisownedChunk, upper.lastDisownedChunk)
+	b.promotionTime = max(b.promotionTime, upper.promotionTime)
 	b.identifierOffset = max(b.identifierOffset, upper.identifierOffset)
 	b.collectedTimeMs = max(b.getCollectedTimeMs(), upper.getCollectedTimeMs())
 	b.delivered.addRange(upper.delivered)

@@ -8,8 +8,8 @@ var methods [cellindexv1.MethodCount]method
 // The columns are positional, so that no row compiles without a decision for each. method.go describes them.
 // An initializer would be a cycle, because the handlers consult the table.
 func init() {
-	defineRead(checkGetObject, estimateGetObjectCost, CurrentTime, fromCachedBucket((*Reader).getObject))
-	defineRead(checkListObjects, estimateListingCost, CurrentTime, fromCachedBucket((*Reader).listObjects))
+	defineRead(checkGetObject, estimateGetObjectCost, CurrentTime, (*Reader).getObject)
+	defineRead(checkListObjects, estimateListingCost, CurrentTime, fromView(answerListObjects))
 	defineRead(checkListObjectVersions, estimateListingCost, CurrentTime, fromBucket(answerListObjectVersions))
 	defineRead(checkGetObjectTagging, estimateLookupCost, CurrentTime, fromBucket(answerGetObjectTagging))
 	defineRead(checkNamesOnly, estimateLookupCost, LoggedTime, fromBucket(answerGetBucket))

@@ -12,7 +12,7 @@ import (
 const nameCacheSlotCount = 1 << 13
 
 // nameCache remembers names that a stored bucket record has confirmed, so that
-// GET and LIST need not read the record: a current version implies that its bucket
+// a GET need not read the record: a current version implies that its bucket
 // exists, and only a routing key collision remains to be excluded. A record's
 // names never change.
 //

@@ -95,7 +95,10 @@ func (b *bucketReader) formatName() string {
 
 func (b *bucketReader) containsKey(key string) bool { return isInKeyRange(key, b.start, b.end) }
 
-func isInKeyRange(key, start, end string) bool { return start <= key && (end == "" || key < end) }
+// isInKeyRange does not allocate for a key of bytes.
+func isInKeyRange[Key string | []byte](key Key, start, end string) bool {
+	return start <= string(key) && (end == "" || string(key) < end)
+}
 
 // encodeRows returns the partition's storage keys in a keyspace that is ordered by object key.
 func (b *bucketReader) encodeRows(space keyspace) kv.Range {

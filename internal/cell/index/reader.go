@@ -6,7 +6,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // Reader answers the requests other than mutations and FetchGarbage. The zero
@@ -32,15 +31,6 @@ func fromView[M cellindexv1.RequestBody](
 ) answerFunc[M] {
 	return func(_ *Reader, view kv.Reader, scope Scope, request M) (*cellindexv1.Response, error) {
 		return answer(view, scope, request)
-	}
-}
-
-// fromCachedBucket adapts a read that uses the Reader's cache of names instead of the bucket's record.
-func fromCachedBucket[M cellindexv1.RequestBody](
-	answer func(*Reader, kv.Reader, routing.Span, M) (*cellindexv1.Response, error),
-) answerFunc[M] {
-	return func(r *Reader, view kv.Reader, scope Scope, request M) (*cellindexv1.Response, error) {
-		return answer(r, view, scope.getPartition(), request)
 	}
 }
 

@@ -76,7 +76,7 @@ func (c *usageCounter) countGarbage(stream routing.Position, part routing.Span) 
 	bounds := encodeChunkRange(stream, 0, endOfChunks)
 	return scanChunks(c.bucket.reader, bounds, func(_ sequence, chunk *garbageChunk, _ int) error {
 		for _, item := range chunk.items {
-			if item.hasKey() && isInKeyRange(string(item.key), part.StartKey, part.EndKey) {
+			if item.hasKey() && isInKeyRange(item.key, part.StartKey, part.EndKey) {
 				c.counted.garbage.add(item.records)
 			}
 		}

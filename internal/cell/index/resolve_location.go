@@ -1,6 +1,9 @@
 package index
 
 import (
+	"cmp"
+	"time"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 )
@@ -49,7 +52,9 @@ func resolveLocation(
 				"bucket %q has lost a partition, whose locations a restore or an import can reference again: "+
 					"history_id is %d, expected %d", request.Bucket, request.HistoryId, scope.HistoryID)
 		}
-		if err := bucket.checkOwnsLocations(id); err != nil {
+		err := cmp.Or(bucket.checkNoLostDemotion(scope.findDemotionCheck(&bucket)),
+			bucket.checkOwnsLocations(id, time.Duration(request.WriteDeadline)))
+		if err != nil {
 			return nil, err
 		}
 		response.State = cellindexv1.ResolveLocationResponse_UNREFERENCED

@@ -294,7 +294,9 @@ func (e *Evaluator) ApplyRestore(
 		return err
 	}
 	current := &bucket.bucketReader
-	if err := cmp.Or(restore.checkBucket(current), restore.checkPublishedState(current)); err != nil {
+	err = cmp.Or(current.checkNoLostDemotion(scope.findDemotionCheck(current)),
+		restore.checkBucket(current), restore.checkPublishedState(current))
+	if err != nil {
 		return err
 	}
 	scope.Clocks = restore.MajorityTime

@@ -26,11 +26,15 @@ type Scope struct {
 	SkippedTime time.Duration
 	// HistoryID is that of Time.
 	HistoryID uint64
+	// Handovers is that of the cell's settings. It may be nil.
+	Handovers *cellindexv1.Handovers
+	// HandoverEpoch is its epoch at ResumeTime.
+	HandoverEpoch uint64
 	// ForeignHistoryTime is a span time at which the history of a ResolveLocation request already existed.
 	ForeignHistoryTime time.Duration
 	// ResumeTime is the span time at which that history began, an upper bound of it, or 0.
-	// Only ReadChanges uses it and RecentBuckets, which may be nil.
-	ResumeTime    time.Duration
+	ResumeTime time.Duration
+	// Only ReadChanges uses RecentBuckets, which may be nil.
 	RecentBuckets RecentBuckets
 	// HasDefaultChangeFeed gives a bucket that the mutation creates a change feed.
 	HasDefaultChangeFeed bool

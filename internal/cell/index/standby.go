@@ -3,9 +3,11 @@ package index
 import (
 	"cmp"
 	"math"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // A standby has the references of a bucket in another region or system, which owns their locations.
@@ -22,14 +24,18 @@ const (
 
 	// unownedGeneration is above that of every bucket.
 	unownedGeneration = math.MaxUint64
+	// lostWriterID is the writer ID of a bucket that can have lost a demotion, or a promotion in one partition.
+	lostWriterID = math.MaxUint64
 )
 
 // standbyFields are part of the bucketRecord. A deleted bucket keeps them.
 type standbyFields struct {
 	// standbyWriterID is a copy from the configuration.
 	standbyWriterID uint64
-	// roleChangeCount counts how often the bucket name has become, or has ceased to be, a standby.
-	roleChangeCount uint64
+	// demotionCount counts how often the bucket name has become a standby. It is part of the peerpb.BucketState.
+	demotionCount uint64
+	// promotionTime is the span time of the last change of role that the partition has seen, or 0.
+	promotionTime time.Duration
 	// withholdsGarbage is a copy from the configuration.
 	withholdsGarbage bool
 	// FetchGarbage drops the chunks up to lastDisownedChunk, also after a promotion.
@@ -37,12 +43,14 @@ type standbyFields struct {
 }
 
 func (f *standbyFields) encode(buffer []byte) []byte {
-	buffer = appendInteger(appendInteger(buffer, f.standbyWriterID), f.roleChangeCount)
+	buffer = appendInteger(appendInteger(appendInteger(buffer, f.standbyWriterID), f.demotionCount), f.promotionTime)
 	return appendInteger(append(buffer, selectFlag(f.withholdsGarbage, 1)), f.lastDisownedChunk)
 }
 
 func (d *decoder) readStandbyFields() standbyFields {
-	return standbyFields{d.readUnsigned(), d.readUnsigned(), d.readByte() != 0, d.readSequence()}
+	return standbyFields{
+		d.readUnsigned(), d.readUnsigned(), time.Duration(d.readInteger()), d.readByte() != 0, d.readSequence(),
+	}
 }
 
 func (f *standbyFields) isStandby() bool { return f.standbyWriterID != 0 }
@@ -52,11 +60,15 @@ func (r *bucketRecord) copyStandby(next *cellindexv1.BucketStandby) {
 	if next != nil && next.EarlierGarbage == cellindexv1.BucketStandby_DROP && (!r.isStandby() || r.withholdsGarbage) {
 		r.lastDisownedChunk = r.lastSequence
 	}
-	if r.isStandby() != (next != nil) {
-		r.roleChangeCount++
-	}
 	r.standbyWriterID = next.GetWriterId()
 	r.withholdsGarbage = next.GetEarlierGarbage() == cellindexv1.BucketStandby_WITHHOLD
+}
+
+// setDemotionCount also dates a promotion, which a partition that has missed the demotion does not notice.
+func (b *bucketWriter) setDemotionCount(count uint64) {
+	if count != b.demotionCount {
+		b.demotionCount, b.promotionTime, b.modified = count, b.changeTime, true
+	}
 }
 
 // isDisowned reports whether another region can reference the location of item.
@@ -70,6 +82,24 @@ func (r *bucketRecord) getReleaseGeneration() uint64 {
 		return unownedGeneration
 	}
 	return r.generation
+}
+
+// getUploadGeneration is getReleaseGeneration for the parts of an open upload. A recovery can have reopened one whose
+// version another region has, so it is disowned with the garbage of its time.
+func (r *bucketRecord) getUploadGeneration(upload sequence) uint64 {
+	if upload <= r.lastDisownedChunk {
+		return unownedGeneration
+	}
+	return r.generation
+}
+
+// checkRole rejects a mutation that needs an owner, or another writer of a standby.
+func (b *bucketWriter) checkRole(request *cellindexv1.Request) error {
+	if err := b.checkNoLostDemotion(b.demotionCheck); err != nil &&
+		request.GetPutBucketStandby() == nil && request.GetCreateBucket() == nil {
+		return err
+	}
+	return b.checkStandbyWriter(request)
 }
 
 // checkStandbyWriter rejects a mutation unless its standby_writer_id is that of the bucket.
@@ -102,9 +132,11 @@ func (r *bucketRecord) checkStandbyWriter(request *cellindexv1.Request) error {
 	}
 }
 
-// checkOwnsLocations refuses to declare a location with a label of id unreferenced, if a standby's owner can have it.
-func (r *bucketRecord) checkOwnsLocations(id bucketID) error {
-	if r.isStandby() || (r.roleChangeCount > 0 && id.generation < r.generation) {
+// checkOwnsLocations refuses to declare the location of a label unreferenced, if another owner can have had it.
+// That owner frees it, after its own grace period.
+func (r *bucketRecord) checkOwnsLocations(id bucketID, writeDeadline time.Duration) error {
+	canPrecedePromotion := r.promotionTime != 0 && writeDeadline < r.promotionTime+ownership.MaxDeadlineDistance
+	if r.isStandby() || canPrecedePromotion || (r.demotionCount > 0 && id.generation < r.generation) {
 		return newInvalidBucketState(
 			"bucket %q is or was a standby, so another region can reference the location",
 			r.name,
@@ -115,7 +147,7 @@ func (r *bucketRecord) checkOwnsLocations(id bucketID) error {
 
 // checkOwnerSince rejects the restore of a state whose locations another region can have freed.
 func (r *bucketRecord) checkOwnerSince(earlier *bucketRecord) error {
-	if r.isStandby() || r.roleChangeCount != earlier.roleChangeCount {
+	if r.isStandby() || earlier.isStandby() || r.demotionCount != earlier.demotionCount {
 		return cellindexv1.Errorf(
 			cellindexv1.Error_PRECONDITION_FAILED,
 			"bucket %q has been a standby at or since that time, so another region can have freed its locations",
@@ -125,12 +157,24 @@ func (r *bucketRecord) checkOwnerSince(earlier *bucketRecord) error {
 	return nil
 }
 
+// checkHasNoCheckpoint rejects an import into a standby whose writer would not learn of its versions.
+func (b *bucketReader) checkHasNoCheckpoint() error {
+	if !b.isStandby() {
+		return nil
+	}
+	stored, err := b.readConfiguration()
+	if len(stored.GetStandby().GetCheckpoint()) > 0 {
+		return newInvalidBucketState("bucket %q is a standby with a checkpoint, expected none before an import", b.name)
+	}
+	return err
+}
+
 func checkPutBucketStandby(m *cellindexv1.PutBucketStandbyRequest) error {
 	switch {
 	case m.Standby == nil && m.Configuration != nil:
 		return newInvalidArgument("configuration is set, expected none in a promotion")
-	case m.Standby != nil && m.Standby.WriterId == 0:
-		return newInvalidArgument("standby.writer_id is 0, expected a random number")
+	case m.Standby != nil && (m.Standby.WriterId == 0 || m.Standby.WriterId == lostWriterID):
+		return newInvalidArgument("standby.writer_id is %d, expected a random number", m.Standby.WriterId)
 	}
 	return cmp.Or(
 		checkNestedFields("standby", m.Standby),
@@ -147,9 +191,20 @@ func (b *bucketWriter) putBucketStandby(request *cellindexv1.PutBucketStandbyReq
 	if b.protocolVersion < replicationProtocolVersion {
 		return nil, newProtocolVersionError("PutBucketStandby", replicationProtocolVersion)
 	}
-	if request.IfWriterId != b.standbyWriterID {
+	writerID, demotionCount := b.standbyWriterID, b.demotionCount
+	if b.isUnconfirmedOwner(b.demotionCheck) || (!b.isStandby() && request.Standby != nil) {
+		demotionCount++
+	}
+	if b.hasLostDemotion(b.demotionCheck) {
+		writerID, demotionCount = lostWriterID, max(demotionCount, b.demotionCheck.minDemotionCount)
+	}
+	if request.IfWriterId != writerID {
 		return nil, cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
-			"bucket %q has writer_id %d, but if_writer_id is %d", b.name, b.standbyWriterID, request.IfWriterId)
+			"bucket %q has writer_id %d, but if_writer_id is %d", b.name, writerID, request.IfWriterId)
+	}
+	if demotionCount != b.demotionCount {
+		b.setDemotionCount(demotionCount)
+		b.recordStateChange()
 	}
 	err := b.updateConfiguration(func(next *cellindexv1.BucketConfiguration) *cellindexv1.BucketConfiguration {
 		if copied := request.Configuration; copied != nil {
@@ -172,8 +227,15 @@ func answerGetBucketStandby(
 	if err := cmp.Or(err, b.checkIsPublished(scope.HistoryID)); err != nil {
 		return nil, err
 	}
+	check := scope.findDemotionCheck(&b)
+	hasLostDemotion := b.hasLostDemotion(check)
+	if hasLostDemotion {
+		stored.Standby = newLostStandby()
+	}
 	return (&cellindexv1.GetBucketStandbyResponse{
 		Standby: stored.Standby, BucketId: b.id().String(),
+		DemotionCount: b.demotionCount, HasLostDemotion: hasLostDemotion,
+		IsRoleUnconfirmed: b.isRoleUnconfirmed(check),
 		Configuration: &cellindexv1.BucketConfiguration{
 			Versioning: stored.Versioning, ObjectLock: stored.ObjectLock, Documents: stored.Documents,
 		},

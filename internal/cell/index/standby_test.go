@@ -2,12 +2,14 @@ package index
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 const testWriterID = 7
@@ -103,14 +105,21 @@ func TestFormerOwnerNeverResolvesALocationAsUnreferenced(t *testing.T) {
 	requireUnreferenced := func() {
 		require.Equal(t, pb.ResolveLocationResponse_UNREFERENCED, f.executeRequest(label).GetResolveLocation().State)
 	}
+	requireUnreferenced()
 	f.executeRequest(newDemotion())
 	f.executeRequest(newPromotion())
+	// The latest deadline of a write that the other owner can have had.
+	label.WriteDeadline, f.scope.Time = int64(f.scope.Time+ownership.MaxDeadlineDistance-1), time.Hour
+	f.requireRejection(pb.Error_INVALID_BUCKET_STATE, label)
+	label.WriteDeadline++
 	requireUnreferenced()
 	for _, step := range []pb.RequestBody{newDemotion(), &pb.DeleteBucketRequest{}, &pb.CreateBucketRequest{}} {
 		f.executeRequest(step)
 		f.requireRejection(pb.Error_INVALID_BUCKET_STATE, label)
 	}
 	require.Nil(t, f.getStandby().Standby)
+	label.WriteDeadline, f.scope.Time = int64(2*time.Hour), 3*time.Hour
+	f.requireRejection(pb.Error_INVALID_BUCKET_STATE, label)
 	label.BucketId = f.getStandby().BucketId
 	requireUnreferenced()
 }

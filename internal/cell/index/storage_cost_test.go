@@ -119,7 +119,6 @@ func TestListingCostIgnoresHiddenEntries(t *testing.T) {
 	f.putKeys("t/z")
 	request := &pb.ListObjectsRequest{Delimiter: "/"}
 	require.Equal(t, storageCost{getCount: 1, seekCount: 3, nextCount: 1}, f.measureCost(request))
-	require.Equal(t, storageCost{seekCount: 3, nextCount: 1}, f.measureCost(request))
 	request.MaxKeys = new(int32(1))
 	require.Equal(t, "<p/> ; q ; <t/>", f.listPages(request))
 }

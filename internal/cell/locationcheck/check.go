@@ -31,6 +31,8 @@ type State struct {
 	CommittedWrites kv.Batch
 	// UncommittedTerm is the Raft term of the last entry if the state keeps uncommitted writes to buckets, or 0.
 	UncommittedTerm uint64
+	// IsFenced means that a later recovery or restore of the cell has begun.
+	IsFenced bool
 }
 
 // Evidence is what a command has collected about the states that State lacks.
@@ -50,8 +52,13 @@ func Check(state State, evidence Evidence) Verdict {
 	case evidence.Release != nil:
 		verdict.Level, verdict.Reason = Freed, evidence.Release.Error()
 	case verdict.Level == Safe && len(evidence.UndatedCopies) > 0:
-		verdict.Level, verdict.Reason = Unverified, fmt.Sprintf("span %v can be served from a copy that precedes "+
-			"a move, and its later owner can have released garbage", evidence.UndatedCopies[0])
+		cause := "a move, and its later owner"
+		if state.IsFenced {
+			cause = "the cell's last recovery or restore, so its owners since then are unknown, and"
+		}
+		verdict.Level, verdict.Reason = Unverified, fmt.Sprintf(
+			"span %v can be served from a copy that precedes %s can have released garbage",
+			evidence.UndatedCopies[0], cause)
 	}
 	return verdict
 }

@@ -122,7 +122,7 @@ func TestEarlierCopyNeedsAProofOfEachLaterRecovery(t *testing.T) {
 		now, history = now+time.Hour, history+1
 		proof := &peerpb.RecoveryProof{IsVerified: isVerified, LostCellTime: (*int64)(limit)}
 		proof.Spans = append(proof.Spans, provenSpan.Proto())
-		resumed, err := previous.ResumeSpans(ownership.NewState(1), now, ownership.MinResumeTime, history).
+		resumed, err := previous.ResumeSpans(ownership.NewState(1), now, ownership.MinResumeTime, history, 0).
 			ApplyRecoveryProof(previous, proof)
 		require.NoError(t, err)
 		decoded, err := ownership.ParseState(resumed.Proto())
@@ -162,7 +162,7 @@ func TestEarlierCopyNeedsAProofOfEachLaterRecovery(t *testing.T) {
 	beyondLimit := recoverState(initial, new(now+10*time.Hour), false)
 	require.Equal(t, Safe, checkCopy(beyondLimit, now, beyondLimit))
 
-	disputed := last.ResumeSpans(ownership.NewState(1), now+time.Hour, ownership.MinResumeTime, history+1)
+	disputed := last.ResumeSpans(ownership.NewState(1), now+time.Hour, ownership.MinResumeTime, history+1, 0)
 	require.Equal(t, Unverified, checkCopy(last, now, disputed))
 
 	provenSpan = routing.SplitEvenly(2)[1]

@@ -59,6 +59,16 @@ func (v Verdict) CheckAccepted(request Acceptance) error {
 	}
 }
 
+// CheckRecoveryAccepted is CheckAccepted for the recovery of a cell or a region, which can also lack a handover.
+func (v Verdict) CheckRecoveryAccepted(request Acceptance) error {
+	if err := v.CheckAccepted(request); err != nil {
+		return fmt.Errorf("%w. If every record of a cutover to another region is lost, its bucket also becomes an "+
+			"owner again: run 'cellindex bucket replicate --overwrite' from that region before any client or "+
+			"collector uses the bucket here", err)
+	}
+	return nil
+}
+
 // AppendProof follows cell.RecoveryEffects in effects, and needs a final verdict. Without a proof,
 // every state from before the recovery is unverified for a bucket restore.
 func (v Verdict) AppendProof(effects *kv.Batch) error {

@@ -3,6 +3,7 @@ package move
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -110,11 +111,16 @@ func (t *term) fetchCellState(id routing.CellID) (*ownership.State, error) {
 	return t.fetchOwnership(&peerpb.GetOwnershipRequest{Cell: uint32(id)})
 }
 
+// fetchOwnership also commits the handovers of the other cell. A recovered cell has all that precede its recovery, and
+// an older copy of its span resumes only after this call, in a dispute or a revocation.
 func (t *term) fetchOwnership(request *peerpb.GetOwnershipRequest) (*ownership.State, error) {
 	sendRequest := func(ctx context.Context, peer peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
 		return peer.GetOwnership(ctx, request)
 	}
 	message, err := callLeader(t.ctx, t.config, routing.CellID(request.Cell), sendRequest)
+	if err == nil && message.Retention != nil {
+		err = t.leader.Retention.UpdateSettings(t.ctx, message.Retention, math.MaxUint64)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +140,11 @@ func (s *Service) GetOwnership(ctx context.Context, request *peerpb.GetOwnership
 		if err != nil {
 			return nil, err
 		}
-		return state.Proto(), nil
+		response := state.Proto()
+		if settings := t.leader.Retention.Settings(); settings.GetHandovers() != nil {
+			response.Retention = settings
+		}
+		return response, nil
 	})
 }
 

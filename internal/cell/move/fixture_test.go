@@ -128,11 +128,14 @@ func newMove(span routing.Span, source routing.CellID, epoch routing.Epoch) owne
 
 // reconcileMove does what the control cell does for a move.
 func (r *region) reconcileMove(move ownership.Move, cancelReason string) *peerpb.TransferStatus {
-	request := &peerpb.ReconcileMoveRequest{Move: move.Proto(), CancelReason: cancelReason}
+	return r.sendOrder(&peerpb.ReconcileMoveRequest{Move: move.Proto(), CancelReason: cancelReason})
+}
+
+func (r *region) sendOrder(request *peerpb.ReconcileMoveRequest) *peerpb.TransferStatus {
 	sendRequest := func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
 		return source.ReconcileMove(ctx, request)
 	}
-	actual, err := callLeader(r.t.Context(), r.controlConfig, move.Source, sendRequest)
+	actual, err := callLeader(r.t.Context(), r.controlConfig, routing.CellID(request.Move.Source), sendRequest)
 	require.NoError(r.t, err)
 	return actual
 }

@@ -44,6 +44,9 @@ func (s *Service) ReconcileMove(
 			(status != nil && (request.CancelReason == "" || status.State != peerpb.TransferStatus_RUNNING)) {
 			return status, err
 		}
+		if request.RelievesLoad && request.CancelReason == "" && !t.relief.tryAcquireSlot(move.ID) {
+			return &peerpb.TransferStatus{Phase: ownership.Copying, WaitReason: slotWaitReason}, nil
+		}
 		if err := t.startOrCancel(ctx, move, request.CancelReason); err != nil {
 			return nil, err
 		}

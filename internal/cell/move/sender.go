@@ -56,6 +56,7 @@ type sender struct {
 
 // transferSpan returns nil once the handoff is applied. It can fail with the span fenced.
 func (s *source) transferSpan(ctx context.Context) error {
+	defer s.relief.releaseSlot(s.move.ID)
 	if err := cmp.Or(s.checkDestinationFormats(ctx), s.leader.CheckCanHandOff()); err != nil {
 		return err
 	}
@@ -108,13 +109,7 @@ func newLimiter(bytesPerSecond int64) *rate.Limiter {
 }
 
 func (s *sender) copyAndVerify() error {
-	hasWaited := false
 	for s.verifier.verified.Cursor != ownership.EndCursor {
-		// A new leader learns of the membership only during the copy.
-		if !hasWaited && s.relief.hasMember(s.move.ID) {
-			hasWaited = true
-			defer s.relief.acquireCopySlot(s.stream.ctx)()
-		}
 		if s.stream.sent.Cursor == ownership.EndCursor {
 			concurrent.Sleep(s.stream.ctx, idleInterval)
 		}

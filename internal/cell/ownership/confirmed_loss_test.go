@@ -8,7 +8,8 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// docs/guarantees.md assumes that a confirmed loss is final. Serving the copy would undo the writes since then.
+// docs/reference/guarantees.md assumes that a confirmed loss is final. Serving the copy
+// would undo the writes since then.
 func TestCopyThatAppearsAfterItsSpanIsServedEmptyIsNotServed(t *testing.T) {
 	m, oldest := loseTwoMoves()
 	m.resumeCell(m.getCell(2))

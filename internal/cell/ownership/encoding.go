@@ -166,6 +166,7 @@ func encodeRecord(record Record) *peerpb.SpanRecord {
 		ResumeTime:  int64(record.ResumeTime),
 		HistoryId:   uint64(record.HistoryID),
 
+		HandoverEpoch:          record.HandoverEpoch,
 		Lineage:                int64(record.Lineage),
 		LineageResumeTime:      int64(record.LineageResumeTime),
 		LostReleaseTime:        int64(record.ReleasedTime),
@@ -183,6 +184,8 @@ func parseRecord(message *peerpb.SpanRecord) (Record, error) {
 		SkippedTime: time.Duration(message.SkippedTime),
 		ResumeTime:  time.Duration(message.ResumeTime),
 		HistoryID:   HistoryID(message.HistoryId),
+
+		HandoverEpoch: message.HandoverEpoch,
 		LostReleases: LostReleases{
 			Lineage:             time.Duration(message.Lineage),
 			LineageResumeTime:   time.Duration(message.LineageResumeTime),

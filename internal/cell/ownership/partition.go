@@ -111,6 +111,7 @@ func mergeRecords(a, b Record, historyID HistoryID) Record {
 	if merged.HistoryID = a.HistoryID; a.HistoryID != b.HistoryID {
 		merged.HistoryID = historyID
 	}
+	merged.HandoverEpoch = max(a.HandoverEpoch, b.HandoverEpoch)
 	merged.LostReleases = LostReleases{
 		Lineage:             max(a.GetLineage(), b.GetLineage()),
 		LineageResumeTime:   merged.ResumeTime,

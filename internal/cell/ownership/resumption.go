@@ -45,14 +45,17 @@ func chooseResumeTime(knownTime, previousTime, resumeTime time.Duration) time.Du
 	return max(resumeTime, knownTime+min(knownTime-previousTime, fallbackJump))
 }
 
-// ResumeSpans gives historyID and a later time to each owned span, unless previous owns it or receives it by a move.
-// Any other span comes from a recovery, which can have lost entries with later times. now is the cell time, and
-// resumeTime a result of ComputeResumeTime.
-func (s *State) ResumeSpans(previous *State, now, resumeTime time.Duration, historyID HistoryID) *State {
+// ResumeSpans gives historyID, handoverEpoch and a later time to each owned span, unless previous owns it or receives
+// it by a move. Any other span comes from a recovery, which can have lost entries with later times. now is the cell
+// time, and resumeTime a result of ComputeResumeTime.
+func (s *State) ResumeSpans(
+	previous *State, now, resumeTime time.Duration, historyID HistoryID, handoverEpoch uint64,
+) *State {
 	next := s
 	for _, record := range s.ListOwned() {
 		knownTime := now + record.TimeOffset
 		record.ResumeTime, record.HistoryID = chooseResumeTime(knownTime, record.ResumeTime, resumeTime), historyID
+		record.HandoverEpoch = handoverEpoch
 		record.TimeOffset += record.ResumeTime - knownTime
 		record.SkippedTime += record.ResumeTime - knownTime
 		for _, record.Span = range previous.subtractContinuedSpans(record.Span) {

@@ -25,7 +25,8 @@ func TestRepeatedResumptionsOfOneStateDoNotOverlap(t *testing.T) {
 
 func TestResumptionShortensNoDelay(t *testing.T) {
 	const now, delay = 100 * time.Hour, 24 * time.Hour
-	record := NewState(1, routing.FullSpan).ResumeSpans(NewState(1), now, MinResumeTime, 1).FindOwned(modelKey.Start())
+	record := NewState(1, routing.FullSpan).ResumeSpans(NewState(1), now, MinResumeTime, 1, 0).
+		FindOwned(modelKey.Start())
 	require.Equal(t, now-time.Second, record.GetEarlierTime(now+delay-time.Second, delay))
 	require.Equal(t, record.ResumeTime, record.GetEarlierTime(now+delay, delay))
 }

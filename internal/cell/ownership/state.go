@@ -41,6 +41,8 @@ type Record struct {
 	ResumeTime time.Duration
 	// HistoryID is the one that ResumeSpans has set last, or 0.
 	HistoryID HistoryID
+	// HandoverEpoch is the cellindexv1.Handovers.Epoch at that time.
+	HandoverEpoch uint64
 	LostReleases
 }
 

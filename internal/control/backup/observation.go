@@ -36,6 +36,8 @@ type Leadership interface {
 	CommitRetention(ctx context.Context, previous, settings *cellindexv1.RetentionSettings) error
 	// SetStoredMap records that the backup store has routingMap.
 	SetStoredMap(routingMap *routing.Map)
+	// GetStoredMap returns the last argument of SetStoredMap, or nil.
+	GetStoredMap() *routing.Map
 }
 
 // FindRetention returns the newest settings, or nil if they were never changed. Only the cells can have a pause.

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +50,8 @@ type Service struct {
 	config Config
 	// commitSlot serializes CommitRetention, so that a backup store gets its records in the order of the changes.
 	commitSlot *semaphore.Weighted
+	// durableHandovers is nil, or has been stored by most nodes and the backup store.
+	durableHandovers atomic.Pointer[cellindexv1.Handovers]
 }
 
 // NewService starts no goroutine.

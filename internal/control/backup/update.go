@@ -60,7 +60,8 @@ func (s *Service) UpdateRetention(
 // needsControlCell is false for a pause, and for a request that only spreads the settings.
 func needsControlCell(request *cellindexv1.UpdateRetentionRequest) bool {
 	isResume := request.GarbagePaused != nil && !*request.GarbagePaused
-	return isResume || request.AbandonStore || request.BackupUrl != nil || request.ChangeFeed != nil ||
+	return isResume || request.AbandonStore || request.ConfirmOwners ||
+		request.BackupUrl != nil || request.ChangeFeed != nil ||
 		cmp.Or(request.RestoreWindow, request.GarbageGracePeriod, request.UploadInterval) != nil
 }
 
@@ -123,32 +124,53 @@ func (s *Service) findControlLeader(ctx context.Context, routingMap *routing.Map
 func (s *Service) CommitRetention(
 	ctx context.Context, request *cellindexv1.UpdateRetentionRequest,
 ) (*cellindexv1.UpdateRetentionResponse, error) {
-	if err := s.commitSlot.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.commitSlot.Release(1)
 	leadership, err := s.config.GetLeadership()
 	if err != nil {
 		return nil, err
 	}
-	o, err := waitForQuorum(ctx, leadership)
+	o, err := s.commitSettings(ctx, leadership,
+		func(o Observation, previous *cellindexv1.RetentionSettings) (*cellindexv1.RetentionSettings, error) {
+			return o.prepareUpdate(ctx, request, previous, s.config.WallClock)
+		})
 	if err != nil {
 		return nil, err
+	}
+	response := s.applyRetention(ctx, o, o.FindRetention())
+	// Until the store has the new map, it names the retired source, so a verification or a restore fails.
+	if request.SourceRegionRetired {
+		if storeErr := o.waitForStoredMap(ctx, leadership); storeErr != nil {
+			return nil, grpcstatus.Errorf(codes.Unknown, "the change is committed, but %v", storeErr)
+		}
+	}
+	return response, nil
+}
+
+// commitSettings returns an observation in which most nodes have stored the result of prepare.
+func (s *Service) commitSettings(
+	ctx context.Context, leadership Leadership,
+	prepare func(_ Observation, previous *cellindexv1.RetentionSettings) (*cellindexv1.RetentionSettings, error),
+) (o Observation, err error) {
+	if err := s.commitSlot.Acquire(ctx, 1); err != nil {
+		return o, err
+	}
+	defer s.commitSlot.Release(1)
+	if o, err = waitForQuorum(ctx, leadership); err != nil {
+		return o, err
 	}
 	previous := o.describeRetention()
-	settings, err := o.prepareUpdate(ctx, request, previous, s.config.WallClock)
+	settings, err := prepare(o, previous)
 	if err != nil {
-		return nil, err
+		return o, err
 	}
 	if err := leadership.CommitRetention(ctx, previous, settings); err != nil {
-		return nil, grpcstatus.Errorf(codes.Aborted, "the change may not be committed; repeat the command: %s",
+		return o, grpcstatus.Errorf(codes.Aborted, "the change may not be committed; repeat the command: %s",
 			grpcstatus.Convert(err).Message())
 	}
 	if o, err = waitForQuorum(ctx, leadership); err != nil {
-		return nil, grpcstatus.Errorf(codes.Unavailable, "the change is committed, and takes effect once the control "+
+		return o, grpcstatus.Errorf(codes.Unavailable, "the change is committed, and takes effect once the control "+
 			"cell has reached most nodes: %s", grpcstatus.Convert(err).Message())
 	}
-	return s.applyRetention(ctx, o, o.FindRetention()), nil
+	return o, nil
 }
 
 // waitForQuorum returns the first observation without a QuorumErr.

@@ -129,7 +129,7 @@ func (r *regionRestore) checkConfirmation(ctx context.Context) error {
 		"returned to an earlier state, and that it frees nothing more",
 		len(r.cells), r.sourceMap.RegionID(), backup.FindCopyTime(listEnds(r.cells)).AsTime().Format(time.RFC3339))
 	_, lossErr := r.checkLosses(ctx)
-	return errors.Join(locationcheck.NewUnverified(plan).CheckAccepted(r.request), lossErr)
+	return errors.Join(locationcheck.NewUnverified(plan).CheckRecoveryAccepted(r.request), lossErr)
 }
 
 // checkLocations needs the staged cells.

@@ -8,13 +8,14 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 )
 
-// RoutesChangedError reports a plan that may have missed a move. Most nodes have stored its fence, so no other
-// command starts that incarnation.
+// RoutesChangedError reports a plan that may have missed a move or a handover. Most nodes have stored its fence,
+// so no other command starts that incarnation.
 type RoutesChangedError struct{ unusedFence, previousFence uint64 }
 
 func (e *RoutesChangedError) Error() string { return e.GRPCStatus().Message() }
@@ -105,10 +106,16 @@ func (p *Restart) checkRoutes(ctx context.Context, mapVersions map[string]routin
 	if err := newest.RefreshFrom(ctx, r.Pool, node.Address); err != nil {
 		return err
 	}
-	if !slices.Equal(listCellRoutes(newest.Current(), id), listCellRoutes(r.Map, id)) {
+	// Likewise, a demotion follows the record of its handover.
+	if !slices.Equal(listCellRoutes(newest.Current(), id), listCellRoutes(r.Map, id)) ||
+		!readHandovers(newest.Current()).EqualVT(readHandovers(r.Map)) {
 		return &RoutesChangedError{p.Summary.Incarnation, p.inventory.fence.GetIncarnation()}
 	}
 	return nil
+}
+
+func readHandovers(routingMap *routing.Map) *cellindexv1.Handovers {
+	return peerpb.ReadSettings(routingMap.ControlBackup()).Retention.GetHandovers()
 }
 
 func listCellRoutes(routingMap *routing.Map, id routing.CellID) []routing.Route {

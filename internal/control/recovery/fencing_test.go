@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
 )
 
 // scriptedHost has at most one replica of cell 1, which ignores fences.
@@ -181,4 +183,35 @@ func TestRecoveryFailsIfGarbageIsReleasedBeforeItClosesTheLimit(t *testing.T) {
 	require.Equal(t, codes.Aborted, grpcstatus.Code(err), err)
 	require.ErrorContains(t, err, "--accept-freed-locations")
 	require.Nil(t, host.recovered)
+}
+
+// lateMapHost has a routing map that the recovery learns of only with its fence.
+type lateMapHost struct {
+	scriptedHost
+	*mapstore.Store
+}
+
+func (h *lateMapHost) ExchangeFences(
+	ctx context.Context, request *peerpb.ExchangeFencesRequest,
+) (*peerpb.ExchangeFencesResponse, error) {
+	response, err := h.scriptedHost.ExchangeFences(ctx, request)
+	response.RoutingMapVersion = h.Current().Version().Proto()
+	return response, err
+}
+
+func TestRecoveryFailsIfAHandoverPrecedesItsFence(t *testing.T) {
+	for _, handovers := range []*cellindexv1.Handovers{nil, {Epoch: 1}} {
+		host := &lateMapHost{Store: mapstore.Open(mapstore.Config{})}
+		host.replicas, host.beforeInspection = newInspection(t, 1, 10, 3), func() {}
+		region := startRegion(t, host)
+		settings := &cellindexv1.RetentionSettings{Handovers: handovers}
+		state, err := (&peerpb.ControlState{Retention: settings}).MarshalVT()
+		require.NoError(t, err)
+		later, err := region.Map.Apply(routing.Change{ControlBackup: state})
+		require.NoError(t, errors.Join(err, host.Set(later)))
+
+		_, isRepeated := errors.AsType[*RoutesChangedError](recoverTestCell(t.Context(), region))
+		require.Equal(t, handovers != nil, isRepeated)
+		require.Equal(t, handovers != nil, host.recovered == nil)
+	}
 }

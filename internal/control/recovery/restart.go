@@ -79,6 +79,7 @@ func (r Region) planFrom(ctx context.Context, inventory cellInventory, source So
 		return nil, err
 	}
 	p.checkLocations(ctx, 0)
+	p.Summary.NeedsOwnerConfirmation = p.findNewestRetention().GetHandovers().GetEpoch() != 0
 	return p, nil
 }
 
@@ -120,7 +121,10 @@ func (s cellInventory) chooseIncarnation(state sourceState, mapVersion routing.V
 
 // checkLocations sets the verdict. It is final only if storedFence is the incarnation of the plan.
 func (p *Restart) checkLocations(ctx context.Context, storedFence uint64) {
-	state := locationcheck.State{Incarnation: uint64(p.state.Incarnation), CommittedWrites: p.state.committedWrites}
+	state := locationcheck.State{
+		Incarnation: uint64(p.state.Incarnation), CommittedWrites: p.state.committedWrites,
+		IsFenced: p.mayHaveSuccessor(),
+	}
 	if source := p.state.replica; source != nil && source.UncommittedWrites != nil {
 		state.UncommittedTerm = source.LastTerm
 	}
@@ -138,7 +142,8 @@ func (p *Restart) checkLocations(ctx context.Context, storedFence uint64) {
 // CheckConfirmation returns one refusal that names every risk which the request of the source does not accept.
 func (p *Restart) CheckConfirmation() error {
 	return refuseAll(p.source.checkConfirmation(p.Summary),
-		CheckStoppedNodes(p.Summary.UnreachableNodes, p.source.GetStoppedNodes()), p.verdict.CheckAccepted(p.source))
+		CheckStoppedNodes(p.Summary.UnreachableNodes, p.source.GetStoppedNodes()),
+		p.verdict.CheckRecoveryAccepted(p.source))
 }
 
 // Start needs a successful Fence. It calls startReplicas with the first effects of the incarnation.

@@ -61,6 +61,9 @@ func startRegion(t *testing.T, host peerpb.HostServiceServer) Region {
 	if node, isNode := host.(peerpb.NodeServiceServer); isNode {
 		peerpb.RegisterNodeServiceServer(server, node)
 	}
+	if maps, hasMaps := host.(cellindexv1.RoutingServiceServer); hasMaps {
+		cellindexv1.RegisterRoutingServiceServer(server, maps)
+	}
 	listener, err := network.Listen("node-1:1")
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()

@@ -96,3 +96,13 @@ func TestBackupThatMissedAMoveIsUnverified(t *testing.T) {
 	require.Contains(t, findRisk(mappedEpoch-1), "precedes a move")
 	require.Empty(t, findRisk(mappedEpoch))
 }
+
+func TestBackupThatMissedARecoveryNamesItAndNoMove(t *testing.T) {
+	region := startRegionWithPeer(t, ownership.NewState(2))
+	region.Fences.Merge(t.Context(), &peerpb.Fence{CellId: 1, Incarnation: 2})
+	state := ownership.ReplicaState{State: ownership.NewState(1, routing.FullSpan), Incarnation: 1, Sequence: 9}
+	err := planAndFence(t.Context(), region, newBackupSource(state))
+	require.ErrorContains(t, err, "precedes the cell's last recovery or restore")
+	require.ErrorContains(t, err, "--accept-unverified-locations")
+	require.NotContains(t, err.Error(), "move")
+}

@@ -19,7 +19,7 @@ const (
 	degraded    = cellindexv1.Health_HEALTH_DEGRADED
 )
 
-// The problem codes on which other code depends. docs/monitoring.md lists them all.
+// The problem codes on which other code depends. docs/operating/monitoring.md lists them all.
 const (
 	CodeAccountOverloading = "account_overloading"
 	codeCallsFailing       = "calls_failing"

@@ -14,6 +14,13 @@ const (
 
 	// minYieldingBacklog takes several time slices, so a cell within its share does not reach it.
 	minYieldingBacklog = 256
+
+	// The batches of a cell grow with its queue delay beyond maxQueueDelay. At fullCatchUpDelay they take
+	// maxCatchUpSlice. Calls that wait for the disk get maxCatchUpCost instead, within maxColdBatchTime.
+	maxCatchUpSlice  = 8 * time.Millisecond
+	maxCatchUpCost   = 6 * minBatchCost
+	maxColdBatchTime = 80 * time.Millisecond
+	fullCatchUpDelay = time.Second
 )
 
 // postBatchLocked gives the cell its next turn on the loop, if it has calls that can run.
@@ -33,7 +40,23 @@ func (q *Queue[C]) postBatchLocked() {
 // mustYieldLocked reports whether the cell exceeds its share, so that the calls of other cells may overtake its
 // batches. If the loop has a backlog too, the cell keeps its turn, or the node would read calls and execute few.
 func (q *Queue[C]) mustYieldLocked() bool {
-	return q.reads.Len()+q.writes.Len() >= minYieldingBacklog && !q.controller.loop.HasBacklog()
+	return q.reads.Len()+q.writes.Len() >= minYieldingBacklog && q.urgency == 0 && !q.controller.loop.HasBacklog()
+}
+
+// computeUrgency returns a value from 0 to 1 for a cell whose calls have waited for queueDelay.
+//
+// With equal batches, the busiest cell would bear the whole deficit of a node that is briefly over its capacity, and
+// its calls would time out. A lasting overload has no urgency, because refusals hold its delay at maxQueueDelay.
+// See journal/rebuild-near-capacity.md.
+func computeUrgency(queueDelay time.Duration) float64 {
+	return min(max(float64(queueDelay-maxQueueDelay)/float64(fullCatchUpDelay-maxQueueDelay), 0), 1)
+}
+
+func (q *Queue[C]) computeCostLimitLocked() int {
+	timeSlice := max(q.controller.loop.GetTimeSlice(), time.Duration(q.urgency*float64(maxCatchUpSlice)))
+	unitDuration := max(q.unitDuration, minUnitDuration)
+	coldCost := min(int(q.urgency*maxCatchUpCost), int(maxColdBatchTime/unitDuration))
+	return max(minBatchCost, coldCost, int(timeSlice/unitDuration))
 }
 
 func (q *Queue[C]) countBatchesLocked(change int) {
@@ -47,8 +70,8 @@ func (q *Queue[C]) countBatchesLocked(change int) {
 func (q *Queue[C]) runBatch() {
 	q.mutex.Lock()
 	startTime := time.Now()
-	costLimit := max(minBatchCost, int(q.controller.loop.GetTimeSlice()/max(q.unitDuration, minUnitDuration)))
-	batch, cost := q.takeBatchLocked(q.spareBatch, costLimit, startTime)
+	batch, cost, queueDelay := q.takeBatchLocked(q.spareBatch, q.computeCostLimitLocked(), startTime)
+	q.urgency = computeUrgency(queueDelay)
 	q.isBatchPosted, q.spareBatch = false, nil
 	q.stats.ExecutedCalls += uint64(len(batch))
 	if len(batch) > 0 {

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -31,4 +32,43 @@ func TestQueue_BatchOfAFloodedCellYieldsUnlessTheLoopHasABacklog(t *testing.T) {
 			require.Equal(t, test.isOvertaken, <-executedCounts == 0, name)
 		})
 	}
+}
+
+func TestQueue_DelayedCellGetsLongerBatches(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const ordinaryBatchSize, catchUpBatchSize = 250, int(maxCatchUpSlice / minUnitDuration)
+	for name, test := range map[string]struct {
+		queueDelay        time.Duration
+		isOverloaded      bool
+		expectedBatchSize int
+	}{
+		"short delay":     {maxQueueDelay, false, ordinaryBatchSize},
+		"medium delay":    {(maxQueueDelay + fullCatchUpDelay) / 2, false, catchUpBatchSize / 2},
+		"long delay":      {2 * fullCatchUpDelay, false, catchUpBatchSize},
+		"after a refusal": {2 * fullCatchUpDelay, true, catchUpBatchSize},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cell, tickets := newTestCell(t), newReads("a", 2*catchUpBatchSize)
+			time.Sleep(test.queueDelay)
+			if test.isOverloaded {
+				cell.delayLimits.shared.recordOverload(time.Now())
+			}
+			cell.Enqueue(tickets)
+			synctest.Wait()
+			require.Equal(t, test.expectedBatchSize, cell.maxBatchSize, name)
+			require.Len(t, cell.executed, len(tickets), name)
+		})
+	}
+}
+
+func TestQueue_DelayedCellGetsLongerBatchesOfDiskReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cell, tickets := newTestCell(t), newReads("a", 2*maxCatchUpCost)
+		cell.callDuration, cell.unitDuration = time.Millisecond, time.Millisecond
+		time.Sleep(fullCatchUpDelay)
+		cell.Enqueue(tickets)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Equal(t, maxCatchUpCost, cell.maxBatchSize)
+	})
 }

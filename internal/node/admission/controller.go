@@ -9,14 +9,18 @@ import (
 
 // Controller holds what the queues of one node share.
 type Controller struct {
-	loop *scheduling.Loop
+	loop   *scheduling.Loop
+	budget *scheduling.Budget
 	// batchCount is the sum of Stats.Batches, and batches waits for them.
 	batchCount atomic.Int32
 	batches    sync.WaitGroup
 }
 
-// NewController returns a controller whose queues execute their calls on loop.
-func NewController(loop *scheduling.Loop) *Controller { return &Controller{loop: loop} }
+// NewController returns a controller whose queues execute their calls on loop, and report overloads to budget.
+// budget may be nil.
+func NewController(loop *scheduling.Loop, budget *scheduling.Budget) *Controller {
+	return &Controller{loop: loop, budget: budget}
+}
 
 // Close waits for all batches. Close every Queue first.
 func (c *Controller) Close() { c.batches.Wait() }

@@ -110,6 +110,8 @@ type Queue[C any] struct {
 
 	// unitDuration is the moving average of the execution time per unit of cost.
 	unitDuration time.Duration
+	// urgency enlarges the next batch.
+	urgency float64
 	// isBatchPosted is true while batchTask waits in the loop.
 	isBatchPosted bool
 	spareBatch    []C
@@ -281,10 +283,12 @@ func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
 		case queuedCount >= minRefusedBacklog &&
 			!q.delayLimits.admitCall(ticket.Account, ticket.describeBacklog(oldest),
 				ticket.ArrivalTime, q.getStartDeadlineLocked(ticket, ticket.ArrivalTime)):
+			q.controller.budget.RecordRefusal()
 			q.refuseLocked(ticket, errAccountBacklog)
 		case countedSize >= maxHeldSize,
 			countedSize >= maxBacklogSize && (ownSuspendedSize > 0 || q.hasQueuedCallsLocked(ticket.Account)):
 			q.delayLimits.shared.recordOverload(ticket.ArrivalTime)
+			q.controller.budget.RecordRefusal()
 			q.refuseLocked(ticket, errQueueFull)
 		default:
 			q.heldSize += ticket.Size + callOverhead
@@ -321,8 +325,10 @@ func (q *Queue[C]) popTicketLocked() *Ticket[C] {
 }
 
 // takeBatchLocked makes calls active until their cost reaches costLimit. It
-// appends them to batch, and refuses the expired calls that it meets.
-func (q *Queue[C]) takeBatchLocked(batch []C, costLimit int, now time.Time) (_ []C, cost int) {
+// appends them to batch, and refuses the expired calls that it meets. queueDelay is the longest wait in the batch.
+func (q *Queue[C]) takeBatchLocked(
+	batch []C, costLimit int, now time.Time,
+) (_ []C, cost int, queueDelay time.Duration) {
 	for cost < costLimit && q.canRunLocked() {
 		ticket := q.popTicketLocked()
 		if now.After(q.getStartDeadlineLocked(ticket, now)) {
@@ -341,7 +347,8 @@ func (q *Queue[C]) takeBatchLocked(batch []C, costLimit int, now time.Time) (_ [
 		q.activeCost += ticket.Cost
 		q.activeSize += ticket.Size
 		cost += ticket.Cost
+		queueDelay = max(queueDelay, now.Sub(ticket.ArrivalTime))
 		batch = append(batch, ticket.Call)
 	}
-	return batch, cost
+	return batch, cost, queueDelay
 }

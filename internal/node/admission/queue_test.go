@@ -25,13 +25,14 @@ type testCell struct {
 	// callDuration is the simulated disk time of one call.
 	callDuration time.Duration
 
-	mutex    sync.Mutex
-	executed []*testCall
-	refusals map[string][]*cellindexv1.Error
+	mutex        sync.Mutex
+	executed     []*testCall
+	maxBatchSize int
+	refusals     map[string][]*cellindexv1.Error
 }
 
 func newTestCell(t *testing.T) *testCell {
-	controller := NewController(scheduling.NewLoop())
+	controller := NewController(scheduling.NewLoop(), nil)
 	cell := &testCell{refusals: make(map[string][]*cellindexv1.Error)}
 	cell.Queue = NewQueue(controller, cell)
 	t.Cleanup(controller.Close)
@@ -41,7 +42,7 @@ func newTestCell(t *testing.T) *testCell {
 
 func (c *testCell) Execute(calls []*testCall) {
 	c.mutex.Lock()
-	c.executed = append(c.executed, calls...)
+	c.executed, c.maxBatchSize = append(c.executed, calls...), max(c.maxBatchSize, len(calls))
 	c.mutex.Unlock()
 	for _, call := range calls {
 		c.controller.loop.PrepareToBlock()

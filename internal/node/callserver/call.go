@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/prefetch"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -80,6 +81,7 @@ func (c *call) prepare(hasher routing.Hasher, size int, now time.Time) {
 		AllowsFollower:        c.message.AllowFollower,
 		FollowerReadCount:     int(min(c.message.FollowerReadCount, callpb.MaxFollowerReadCount)),
 		Completer:             c,
+		OwnerMemory:           prefetch.GetBytes(c),
 		ChecksTerm:            c.message.ChecksTerm,
 		AttemptDeadline: cell.AttemptDeadline{
 			Clock: cell.ClockID(c.message.ClockId), Time: time.Duration(c.message.AttemptDeadline),
@@ -88,17 +90,14 @@ func (c *call) prepare(hasher routing.Hasher, size int, now time.Time) {
 }
 
 // CompleteCall sends the cell's result.
-func (c *call) CompleteCall(result *cell.Result) {
+func (c *call) CompleteCall(result *cell.Result, now time.Time) {
 	c.executor.queue.Release(&c.ticket)
-	c.executor.statistics.RecordCall(&c.message, c.ticket.ArrivalTime, c.startTime)
-	now := time.Now()
+	queued, executed := c.startTime.Sub(c.ticket.ArrivalTime), now.Sub(c.startTime)
+	c.executor.statistics.RecordCall(&c.message, queued, executed)
 	if c.message.ReportTiming {
-		c.reply.Timing = &callpb.Timing{
-			QueueNanoseconds:     int64(c.startTime.Sub(c.ticket.ArrivalTime)),
-			ExecutionNanoseconds: int64(now.Sub(c.startTime)),
-		}
+		c.reply.Timing = &callpb.Timing{QueueNanoseconds: int64(queued), ExecutionNanoseconds: int64(executed)}
 	}
-	c.executor.load.recordDelay(now.Sub(c.ticket.ArrivalTime))
+	c.executor.load.recordDelay(queued + executed)
 	c.reportLoad(now)
 	c.reply.Response, c.reply.Error, c.reply.SpanTime = result.Response, result.Error, int64(result.SpanTime)
 	c.reply.ClockId, c.reply.HistoryId = uint64(result.Clock), uint64(result.HistoryID)
@@ -113,8 +112,10 @@ func (c *call) CompleteCall(result *cell.Result) {
 	index.RecycleResponse(response)
 }
 
-// reportLoad tells the client whether to spread its reads and use a proxy. A reply without it ends both.
+// reportLoad tells the client whether to omit term checks, spread its reads and use a proxy.
+// A reply without it ends all three.
 func (c *call) reportLoad(now time.Time) {
+	c.reply.Saturated = c.executor.isSaturated()
 	c.reply.Hot = c.executor.load.isHot(now)
 	if c.reply.Hot && c.proxyCandidate != nil {
 		c.reply.ProxyAddress = c.proxyCandidate.chooseProxy(now)
@@ -123,8 +124,8 @@ func (c *call) reportLoad(now time.Time) {
 
 // RepeatCall returns the call to admission, so that its second execution is also scheduled and can expire.
 func (c *call) RepeatCall() {
-	if c.message.Request.GetReadChanges() != nil {
-		c.ticket.ArrivalTime = time.Now() // Its wait for a change is no delay of the cell.
+	if c.message.Request.IsLongPoll() {
+		c.ticket.ArrivalTime = time.Now()
 	}
 	c.executor.queue.Requeue(&c.ticket)
 }

@@ -5,6 +5,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/node/admission"
 	"github.com/vokara/cellindex/internal/node/callstats"
@@ -28,6 +29,7 @@ var errSlowClient = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 type executor struct {
 	id         routing.CellID
 	findCell   func(routing.CellID) CellReplica
+	loop       *scheduling.Loop
 	queue      *admission.Queue[*call]
 	statistics *callstats.CellStats
 	probes     heldProbes
@@ -37,7 +39,7 @@ type executor struct {
 func newExecutor(server *Server, id routing.CellID) *executor {
 	e := &executor{id: id, findCell: server.config.FindCell, statistics: server.config.Statistics.GetCell(id)}
 	e.probes.findCell = func() CellReplica { return e.findCell(id) }
-	e.load.coreCount = server.config.CoreCount
+	e.loop, e.load.coreCount = server.config.Loop, server.config.CoreCount
 	e.probes.closed = server.ctx.Done()
 	e.queue = admission.NewQueue(server.controller, e)
 	return e
@@ -52,9 +54,9 @@ func (e *executor) Execute(calls []*call) {
 		c.reply.QueueDelayMilliseconds = uint32(startTime.Sub(c.ticket.ArrivalTime).Milliseconds())
 		switch {
 		case hosted == nil:
-			c.CompleteCall(&cell.Result{Error: newNotHostedError(e.id)})
+			c.CompleteCall(&cell.Result{Error: newNotHostedError(e.id)}, startTime)
 		case c.ticket.Cost > 1 && c.stream.QueuedSize() > maxUnsentReplySize:
-			c.CompleteCall(&cell.Result{Error: errSlowClient})
+			c.CompleteCall(&cell.Result{Error: errSlowClient}, startTime)
 		default:
 			c.cellCall.ExpiryTime = c.ticket.ExpiryTime
 			cellCalls = append(cellCalls, &c.cellCall)
@@ -63,6 +65,12 @@ func (e *executor) Execute(calls []*call) {
 	if len(cellCalls) > 0 {
 		hosted.Submit(cellCalls...)
 	}
+}
+
+// isSaturated returns the value of Reply.saturated. A replica that needs several cores shares each read round among
+// dozens of reads, so it reports it before its loop has a lasting backlog.
+func (e *executor) isSaturated() bool {
+	return e.loop.IsSaturated() || e.loop.NeedsSeveralCores() && e.load.hasSaturatingCost.Load()
 }
 
 func (e *executor) Refuse(c *call, reason *cellindexv1.Error) { c.fail(reason) }

@@ -50,7 +50,8 @@ func (f *fakeCell) Submit(calls ...*cell.Call) {
 		if f.observe != nil {
 			f.observe(c)
 		}
-		c.Completer.CompleteCall(&cell.Result{Response: buildResponse(c.Request), Span: f.span, SpanTime: time.Hour})
+		result := &cell.Result{Response: buildResponse(c.Request), Span: f.span, SpanTime: time.Hour}
+		c.Completer.CompleteCall(result, time.Now())
 	}
 }
 
@@ -169,13 +170,16 @@ func (n *testNode) connectClient(config client.Config) *client.Client {
 }
 
 // findAccount returns an account whose testBucket is in the given cell.
-func (n *testNode) findAccount(id routing.CellID) string {
-	for i := 0; ; i++ {
+func (n *testNode) findAccount(id routing.CellID) string { return n.findAccounts(id, 1)[0] }
+
+func (n *testNode) findAccounts(id routing.CellID, count int) (accounts []string) {
+	for i := 0; len(accounts) < count; i++ {
 		account := "account-" + strconv.Itoa(i)
 		if n.routingMap.Lookup(n.routingMap.Hasher().Key(account, testBucket).Start()).Cell == id {
-			return account
+			accounts = append(accounts, account)
 		}
 	}
+	return accounts
 }
 
 func newGet(account string) *cellindexv1.GetObjectRequest {

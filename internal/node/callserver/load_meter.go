@@ -32,6 +32,8 @@ type loadMeter struct {
 	hotEndTime atomic.Pointer[time.Time]
 	// meanDelay may lose concurrent samples.
 	meanDelay atomic.Int64
+	// hasSaturatingCost is true while saturated is at least half full.
+	hasSaturatingCost atomic.Bool
 
 	mutex           sync.Mutex
 	busy, saturated leakyBucket
@@ -62,6 +64,7 @@ func (m *loadMeter) recordArrival(cost int, now time.Time) {
 	isBusy := m.busy.addCost(costPerCore, elapsed)
 	isSaturated := m.saturated.addCost(costPerCore/saturationFactor, elapsed)
 	m.arrivalTime = now
+	m.hasSaturatingCost.Store(m.saturated >= maxBurstPerCore/2)
 	isSlow := time.Duration(m.meanDelay.Load()) > hotCallDelay
 	isHeld := isSaturated || now.Sub(m.hotStartTime) < m.holdDuration-coolDownDuration
 	switch isHot := m.isHot(now); {

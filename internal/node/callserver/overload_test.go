@@ -88,8 +88,8 @@ type delayedCompleter struct {
 	delay time.Duration
 }
 
-func (d delayedCompleter) CompleteCall(result *cell.Result) {
-	time.AfterFunc(d.delay, func() { d.Completer.CompleteCall(result) })
+func (d delayedCompleter) CompleteCall(result *cell.Result, _ time.Time) {
+	time.AfterFunc(d.delay, func() { d.Completer.CompleteCall(result, time.Now()) })
 }
 
 func TestCellWithColdCachesFailsNoCall(t *testing.T) {

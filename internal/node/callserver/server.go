@@ -41,6 +41,8 @@ type CellReplica interface {
 type Config struct {
 	// Loop executes the calls.
 	Loop *scheduling.Loop
+	// Budget learns of refused calls. It may be nil.
+	Budget *scheduling.Budget
 	// Maps supplies the region's ID and routing hash.
 	Maps *mapstore.Store
 	// FindCell returns nil unless the node has a replica of the cell that may
@@ -81,7 +83,7 @@ type Server struct {
 
 // New returns a server. Register Accept for callpb.Protocol, and Do as the IndexService.
 func New(config Config) *Server {
-	s := &Server{config: config, controller: admission.NewController(config.Loop)}
+	s := &Server{config: config, controller: admission.NewController(config.Loop, config.Budget)}
 	s.proxy = newProxy(config.Dialer, proxyRatePerCore*config.CoreCount)
 	s.proxies = newProxyPools(config.Dialer, config.Address)
 	s.ctx, s.cancel = context.WithCancel(context.Background())

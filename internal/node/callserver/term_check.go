@@ -8,6 +8,7 @@ import (
 
 // describeHostedVoter answers a term check. It takes no lock and allocates nothing. See journal/term-checks.md.
 func (s *Server) describeHostedVoter(check *call) {
+	check.reply.Saturated = s.config.Loop.IsSaturated()
 	if hosted := s.config.FindCell(routing.CellID(check.message.Cell)); hosted != nil {
 		if term := hosted.TermState(); term.CanConfirmReads() {
 			check.describeVoter(term)

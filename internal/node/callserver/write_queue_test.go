@@ -31,10 +31,10 @@ type queuedCompleter struct {
 	queue chan<- func()
 }
 
-func (q queuedCompleter) CompleteCall(result *cell.Result) {
+func (q queuedCompleter) CompleteCall(result *cell.Result, _ time.Time) {
 	q.queue <- func() {
 		q.RecordEvaluation()
-		q.Completer.CompleteCall(result)
+		q.Completer.CompleteCall(result, time.Now())
 	}
 }
 

@@ -68,8 +68,7 @@ func TestSlowCallLogHasOneLinePerInterval(t *testing.T) {
 			TraceParent: []byte("\n" + strings.Repeat("a", 100)),
 		}
 		for i := range time.Duration(100) {
-			startTime := time.Now().Add(-i * time.Millisecond)
-			node.GetCell(7).RecordCall(call, startTime.Add(-time.Millisecond), startTime)
+			node.GetCell(7).RecordCall(call, time.Millisecond, i*time.Millisecond)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*slowCallLogInterval)
 		defer cancel()

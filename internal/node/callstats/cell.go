@@ -22,10 +22,9 @@ type CellStats struct {
 	lastLogSync atomic.Int64
 }
 
-// RecordCall counts a call that left the admission queue at startTime and has just ended.
-func (c *CellStats) RecordCall(call *callpb.Call, arrivalTime, startTime time.Time) {
+// RecordCall counts a call that has just ended, with its time in the admission queue and its time since then.
+func (c *CellStats) RecordCall(call *callpb.Call, queued, executed time.Duration) {
 	request := call.Request
-	queued, executed := startTime.Sub(arrivalTime), time.Since(startTime)
 	c.Queue.Add(queued)
 	phase, histogram := "read", &c.Read
 	if request.IsMutation() {
@@ -38,7 +37,7 @@ func (c *CellStats) RecordCall(call *callpb.Call, arrivalTime, startTime time.Ti
 			method:       request.Method(),
 			account:      request.Account(),
 			bucket:       request.Bucket(),
-			requestID:    request.RequestID(),
+			requestID:    cellindexv1.TruncateRequestID(request.RequestID()),
 			traceParent:  cellindexv1.TruncateTraceParent(string(call.TraceParent)),
 			phase:        phase,
 			queued:       queued,

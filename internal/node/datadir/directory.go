@@ -1,6 +1,6 @@
 // Package datadir owns the layout of a node's data directory: its lock, its
 // format version, its binding to one node and region, and the atomic creation
-// and deletion of replica directories. docs/formats.md lists the files.
+// and deletion of replica directories. docs/reference/formats.md lists the files.
 //
 // A Directory is safe for concurrent use.
 package datadir

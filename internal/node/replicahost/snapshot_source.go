@@ -36,7 +36,7 @@ func newSnapshotState() *snapshotState {
 // SendSnapshot implements replica.Network. It tries the voters in order of their headroom, until
 // one sends anything. A copy that then fails is resumed by the next call.
 func (n replicaNetwork) SendSnapshot(
-	ctx context.Context, address string, header *peerpb.SnapshotHeader, checkpoint *storage.Checkpoint,
+	ctx context.Context, address string, header *peerpb.SnapshotHeader, getCheckpoint replica.CheckpointFunc,
 ) error {
 	running := n.getInstance()
 	if running == nil {
@@ -48,6 +48,10 @@ func (n replicaNetwork) SendSnapshot(
 	reportProgress := func() { hasProgress.Store(true) }
 	for _, sourceID := range sources {
 		if sourceID == header.From {
+			var checkpoint *storage.Checkpoint
+			if checkpoint, err = getCheckpoint(); err != nil {
+				return err
+			}
 			err = running.sendCheckpoint(ctx, address, header, checkpoint, reportProgress)
 		} else {
 			request := &peerpb.DelegateSnapshotRequest{Header: header, SourceId: sourceID, RecipientAddress: address}

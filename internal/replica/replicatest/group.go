@@ -17,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/replica"
 )
 
@@ -41,6 +42,8 @@ type Options struct {
 	VotesLate bool
 	// GetQueueDelay, if set, supplies replica.NodeConfig.GetQueueDelay.
 	GetQueueDelay func(*Node) time.Duration
+	// Loop, if set, runs the tasks of all replicas.
+	Loop *scheduling.Loop
 	// NewStateMachine is called at each start of a node, whose Store is open. The
 	// default keeps no state.
 	NewStateMachine func(*Node) replica.StateMachine

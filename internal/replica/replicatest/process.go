@@ -89,7 +89,7 @@ func (p *process) startRun() error {
 		ReplicaID: node.replicaID, Descriptor: node.descriptor, Log: files.log, Store: files.store,
 		StateMachine: StatelessMachine{}, Network: p.endpoint,
 	}
-	config.Node = replica.NodeConfig{Congestion: &scheduling.CongestionMeter{}}
+	config.Node = replica.NodeConfig{Congestion: &scheduling.CongestionMeter{}, Loop: options.Loop}
 	if options.VotesLate {
 		config.Node.StartTime = time.Now()
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage/shipping"
 )
 
@@ -47,8 +47,12 @@ func (e endpoint) FetchTable(ctx context.Context, address string, table kv.Table
 }
 
 func (e endpoint) SendSnapshot(
-	ctx context.Context, address string, header *peerpb.SnapshotHeader, checkpoint *storage.Checkpoint,
+	ctx context.Context, address string, header *peerpb.SnapshotHeader, getCheckpoint replica.CheckpointFunc,
 ) error {
+	checkpoint, err := getCheckpoint()
+	if err != nil {
+		return err
+	}
 	recipient, err := e.connectToNode(ctx, address)
 	if err != nil {
 		return err

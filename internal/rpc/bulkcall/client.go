@@ -123,6 +123,13 @@ func (c *Client) FinishImport(
 	return callFirstPartition(ctx, c, sent, &sent.Cell, cellindexv1.BulkServiceClient.FinishImport)
 }
 
+// RecordHandover calls a node of the bucket's first cell, which forwards the request.
+func (c *Client) RecordHandover(
+	ctx context.Context, request *cellindexv1.RecordHandoverRequest,
+) (*cellindexv1.RecordHandoverResponse, error) {
+	return callFirstPartition(ctx, c, request, new(uint32), cellindexv1.BulkServiceClient.RecordHandover)
+}
+
 type bucketRequest interface {
 	GetAccount() string
 	GetBucket() string

@@ -36,8 +36,9 @@ type Source struct {
 	Options       *cellindexv1.ImportOptions
 	// Versions yields by key and then newest first. It may reuse the version that it has yielded.
 	Versions iter.Seq2[*cellindexv1.ObjectVersion, error]
-	// partitionKey is set by ImportPartitions.
-	partitionKey *string
+	// PartitionKey is the start of the one partition that Versions fills, between BeginImport and FinishImport.
+	// It is nil for a whole bucket, and for ImportPartitions.
+	PartitionKey *string
 }
 
 // Import creates the buckets of sources. Small ones that ascend by routing key share
@@ -226,7 +227,7 @@ func (b *batchBuilder) addSegment(source Source) *cellindexv1.ImportSegment {
 		Offset:     b.offset,
 		Options:    source.Options,
 
-		PartitionKey: source.partitionKey,
+		PartitionKey: source.PartitionKey,
 	}
 	segment.ProtoReflect().SetUnknown(bytes.Clone(b.encoded))
 	b.segments, b.size, b.encoded = append(b.segments, segment), b.size+len(b.encoded), b.encoded[:0]

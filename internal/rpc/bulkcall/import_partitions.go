@@ -38,7 +38,7 @@ func (c *Client) ImportPartitions(
 	starts, ends := slices.Concat([]string{""}, begun.Boundaries), slices.Concat(begun.Boundaries, []string{""})
 	importPartition := func(ctx context.Context, i int, start string) error {
 		part := source
-		part.partitionKey, part.Versions = &start, selectRange(&cellindexv1.KeyRange{Start: start, End: ends[i]})
+		part.PartitionKey, part.Versions = &start, selectRange(&cellindexv1.KeyRange{Start: start, End: ends[i]})
 		return c.Import(ctx, slices.Values([]Source{part}), func(result *cellindexv1.ImportResult) error {
 			return total.addResult(start, result)
 		})

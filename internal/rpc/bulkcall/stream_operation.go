@@ -46,6 +46,12 @@ func AuthorizeAccount(ctx context.Context, account string) error {
 	return nil
 }
 
+// RestrictHandover makes request unlisted if its caller is limited to accounts. That caller could otherwise fill the
+// list of all accounts, and change the settings so often that no cell gets a release limit and no recovery starts.
+func RestrictHandover(ctx context.Context, request *cellindexv1.RecordHandoverRequest) {
+	request.IsUnlisted = request.IsUnlisted || len(security.IdentifyCaller(ctx).Accounts) > 0
+}
+
 // SendPage fails if the caller stays idle, or once ctx ends.
 func SendPage(
 	ctx context.Context, stream cellindexv1.BulkService_ExportBucketServer, page *cellindexv1.ExportBucketResponse,

@@ -424,6 +424,9 @@ type Reply struct {
 	// The replica is short of CPU. The client spreads the reads of a hot leader over
 	// all replicas, and keeps its proxy for a replica only while that is hot.
 	Hot bool `protobuf:"varint,9,opt,name=hot,proto3" json:"hot,omitempty"`
+	// The node lacks the CPU time for term checks, which cost more than a leader's shared read rounds.
+	// The client sends none to it, and none for its reads.
+	Saturated bool `protobuf:"varint,19,opt,name=saturated,proto3" json:"saturated,omitempty"`
 	// From a hot replica: the proxy through which the client should send its further calls.
 	ProxyAddress string `protobuf:"bytes,12,opt,name=proxy_address,json=proxyAddress,proto3" json:"proxy_address,omitempty"`
 	// From a proxy: the client must stop using it.
@@ -536,6 +539,13 @@ func (x *Reply) GetSpan() *v1.Span {
 func (x *Reply) GetHot() bool {
 	if x != nil {
 		return x.Hot
+	}
+	return false
+}
+
+func (x *Reply) GetSaturated() bool {
+	if x != nil {
+		return x.Saturated
 	}
 	return false
 }
@@ -867,7 +877,7 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\x04PING\x10\x02\x12\x0e\n" +
 	"\n" +
 	"TERM_CHECK\x10\x03J\x04\b\n" +
-	"\x10\v\"\xc9\x05\n" +
+	"\x10\v\"\xe7\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x122\n" +
@@ -878,7 +888,8 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x12 \x01(\x06R\thistoryId\x12&\n" +
 	"\x04span\x18\x06 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x10\n" +
-	"\x03hot\x18\t \x01(\bR\x03hot\x12#\n" +
+	"\x03hot\x18\t \x01(\bR\x03hot\x12\x1c\n" +
+	"\tsaturated\x18\x13 \x01(\bR\tsaturated\x12#\n" +
 	"\rproxy_address\x18\f \x01(\tR\fproxyAddress\x12\x1f\n" +
 	"\vleave_proxy\x18\r \x01(\bR\n" +
 	"leaveProxy\x12!\n" +

@@ -102,6 +102,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.ClockId = m.ClockId
 	r.HistoryId = m.HistoryId
 	r.Hot = m.Hot
+	r.Saturated = m.Saturated
 	r.ProxyAddress = m.ProxyAddress
 	r.LeaveProxy = m.LeaveProxy
 	r.ProxyFailed = m.ProxyFailed
@@ -396,6 +397,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.HistoryId != that.HistoryId {
+		return false
+	}
+	if this.Saturated != that.Saturated {
 		return false
 	}
 	if !this.Voter.EqualVT(that.Voter) {
@@ -880,6 +884,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.Saturated {
+		i--
+		if m.Saturated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.HistoryId != 0 {
 		i -= 8
@@ -1430,6 +1446,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.HistoryId != 0 {
 		n += 10
+	}
+	if m.Saturated {
+		n += 3
 	}
 	if m.Voter != nil {
 		l = m.Voter.SizeVT()
@@ -2793,6 +2812,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Saturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Saturated = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Voter", wireType)

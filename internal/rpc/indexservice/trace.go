@@ -49,7 +49,7 @@ func (t *ServerTiming) FormatHeader() string {
 		t.slowest.Cell, toMilliseconds(t.slowest.Total), t.slowest.AttemptCount,
 		toMilliseconds(t.slowest.Queue), toMilliseconds(t.slowest.Execution))
 	if t.slowest.RequestID != "" {
-		header += fmt.Sprintf(", request-id;desc=%+q", t.slowest.RequestID)
+		header += fmt.Sprintf(", request-id;desc=%+q", cellindexv1.TruncateRequestID(t.slowest.RequestID))
 	}
 	return header
 }

@@ -57,7 +57,7 @@ func isConnectionLimitRefusal(err error) bool {
 }
 
 // ConnectionLimiter keeps the accepted connections within the descriptors that the process does not need
-// otherwise. A peer displaces a client, and a client only an idle connection. See journal/descriptor-limit.md.
+// otherwise. A peer displaces a client, and a client only an idle connection. See journal/bugs/descriptor-limit.md.
 type ConnectionLimiter struct {
 	// getLimit returns the number of connections that leaves reservedCount descriptors.
 	getLimit      func(reservedCount int) int

@@ -17,7 +17,7 @@ import (
 const maxSlotDuration = time.Second
 
 // handshakeLimiter lets one TLS handshake per core compute at a time. Thousands that shared the cores would
-// all time out and be repeated, and would delay the node's heartbeats. See journal/handshake-collapse.md.
+// all time out and be repeated, and would delay the node's heartbeats. See journal/bugs/handshake-collapse.md.
 type handshakeLimiter struct {
 	// ctx ends all waits.
 	ctx context.Context

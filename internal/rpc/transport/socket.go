@@ -4,11 +4,15 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
 )
+
+// The headers and tags of TLS records add less than 1/tlsOverheadDivisor to a large frame.
+const tlsOverheadDivisor = 64
 
 // errWouldBlock is a temporary net.Error, after which crypto/tls can resume a read.
 var errWouldBlock error = syscall.EAGAIN
@@ -80,6 +84,9 @@ func (s *socket) write(frame []byte) error {
 
 // encode appends the bytes that represent frame on the network to sending.
 func (s *socket) encode(frame []byte) error {
+	if len(frame) > maxRetainedBufferSize/2 {
+		s.output.reserveSpace(len(frame) + len(frame)/tlsOverheadDivisor)
+	}
 	_, err := s.plaintext.Write(frame)
 	s.sending = s.output.drainInto(s.sending)
 	return err
@@ -129,6 +136,13 @@ func (c *bufferedConn) Write(data []byte) (int, error) {
 	defer c.mutex.Unlock()
 	c.buffer = append(c.buffer, data...)
 	return len(data), nil
+}
+
+// reserveSpace precedes the records of a large frame, for which append would allocate five times its size.
+func (c *bufferedConn) reserveSpace(size int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.buffer = slices.Grow(c.buffer, size)
 }
 
 // drainInto moves the collected bytes to the end of destination.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/vokara/cellindex/internal/base/prefetch"
 )
 
 // address is the index of a word of an arena, or 0 for none. Addresses ascend with
@@ -22,6 +24,9 @@ const (
 	previousVersionWord = 0
 	valueSizeWord       = 1
 	versionHeaderLength = 2
+
+	// A typical key record overlaps keyLineCount cache lines, and a typical version valueLineCount.
+	keyLineCount, valueLineCount = 2, 2
 
 	deletedValueSize = math.MaxUint32
 	// maxWriteOverhead counts both headers, and the padding of the key and the value.
@@ -79,6 +84,12 @@ func (a *arena) getKeySize(record address) int { return int(a.words[record+keySi
 
 func (a *arena) getKey(record address) []byte {
 	return a.getBytes(record+keyHeaderLength, a.getKeySize(record))
+}
+
+// getRecordStart returns memory that overlaps lineCount cache lines from record on, for a prefetch.
+func (a *arena) getRecordStart(record address, lineCount int) []byte {
+	start := int(record) * wordSize
+	return a.memory[start:min(start+(lineCount-1)*prefetch.LineSize+1, len(a.memory))]
 }
 
 // findVersion returns the last version of keyRecord that precedes end, or 0.

@@ -49,10 +49,13 @@ func (c *Cursor) FindDeletionEnd(key []byte) []byte {
 
 // SeekGE moves to the first write at or after key, which must not precede the bounds.
 func (c *Cursor) SeekGE(key []byte) {
-	c.remaining = c.remaining[:0]
-	prefix := newKeyPrefix(key)
-	for _, entries := range c.runs {
-		c.remaining = append(c.remaining, c.snapshot.table.arena.seekRun(entries, key, &prefix))
+	isFirstSeek := c.remaining == nil
+	if c.remaining = append(c.remaining[:0], c.runs...); len(c.runs) > 0 {
+		arena := &c.snapshot.table.arena
+		arena.seekRuns(c.remaining, key)
+		if isFirstSeek { // A scan with further seeks reads few keys after each.
+			arena.prefetchFirstRecords(c.remaining, c.end)
+		}
 	}
 	c.Next()
 }

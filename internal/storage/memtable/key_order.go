@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/prefetch"
 )
 
 const (
@@ -40,14 +41,70 @@ func (a *arena) compareEntries(x, y *runEntry) int {
 // run lists distinct key records in key order. It is immutable.
 type run []runEntry
 
-// seekRun returns the entries from key on.
-func (a *arena) seekRun(entries run, key []byte, prefix *keyPrefix) run {
-	return entries[sort.Search(len(entries), func(i int) bool {
-		if order := bytes.Compare(entries[i].prefix[:], prefix[:]); order != 0 {
-			return order > 0
+// seekRuns removes the entries before key from each of runs. It takes the steps of their binary
+// searches in turn, and prefetches both possible next steps, so that cache misses overlap.
+func (a *arena) seekRuns(runs []run, key []byte) {
+	const typicalRunCount = 8
+	prefix := newKeyPrefix(key)
+	// The first entry of runs[i] from key on has an index of at most lengths[i].
+	lengths := make([]int, 0, typicalRunCount)
+	for _, entries := range runs {
+		lengths = append(lengths, len(entries))
+	}
+	var queue prefetch.Queue
+	for isSearching := true; isSearching; queue.Flush() {
+		isSearching = false
+		for i, length := range lengths {
+			if length == 0 {
+				continue
+			}
+			middle := length / 2
+			if a.precedesKey(&runs[i][middle], key, &prefix) {
+				runs[i], lengths[i] = runs[i][middle+1:], length-middle-1
+			} else {
+				lengths[i] = middle
+			}
+			queueNextSteps(&queue, runs[i][:lengths[i]])
+			isSearching = true
 		}
-		return bytes.Compare(a.getKey(entries[i].record), key) >= 0
-	}):]
+	}
+}
+
+// queueNextSteps queues the entries that the next two steps of a binary search can compare.
+func queueNextSteps(queue *prefetch.Queue, searched run) {
+	if length := len(searched); length > 0 {
+		middle := length / 2
+		prefetch.AddValue(queue, &searched[middle])
+		prefetch.AddValue(queue, &searched[middle/2])
+		prefetch.AddValue(queue, &searched[min((middle+1+length)/2, length-1)])
+	}
+}
+
+func (a *arena) precedesKey(entry *runEntry, key []byte, prefix *keyPrefix) bool {
+	order := bytes.Compare(entry.prefix[:], prefix[:])
+	return order < 0 || order == 0 && bytes.Compare(a.getKey(entry.record), key) < 0
+}
+
+// prefetchFirstRecords loads the first keys of each of runs that precede end, each with the version that follows it.
+func (a *arena) prefetchFirstRecords(runs []run, end []byte) {
+	const maxRecordCount = 12
+	var queue prefetch.Queue
+	for _, entries := range runs {
+		for i := range min(len(entries), maxRecordCount) {
+			prefetch.AddValue(&queue, &entries[i])
+		}
+	}
+	queue.Flush()
+	endPrefix := newKeyPrefix(end)
+	for _, entries := range runs {
+		for i := range min(len(entries), maxRecordCount) {
+			if bytes.Compare(entries[i].prefix[:], endPrefix[:]) > 0 {
+				break
+			}
+			queue.AddBytes(a.getRecordStart(entries[i].record, keyLineCount+valueLineCount-1))
+		}
+	}
+	queue.Flush()
 }
 
 func (a *arena) newRun(sorted []sortItem) run {

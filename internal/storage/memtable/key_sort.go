@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"github.com/vokara/cellindex/internal/base/prefetch"
 )
 
 const (
@@ -95,7 +97,7 @@ func (s *keySorter) sortByComparison(group []sortItem) {
 // is less than a digit.
 func (s *keySorter) measureCommonPrefix(group []sortItem, offset int) int {
 	common := s.getSuffix(group[0], offset)
-	for part := range slices.Chunk(group, prefetchGroupSize) {
+	for part := range slices.Chunk(group, prefetch.GroupSize) {
 		s.arena.prefetchKeyRecords(part)
 		for _, item := range part {
 			common = common[:countEqualBytes(common, s.getSuffix(item, offset))]
@@ -124,7 +126,7 @@ func countEqualBytes(x, y []byte) (count int) {
 
 // loadDigits reports whether any key extends beyond offset.
 func (s *keySorter) loadDigits(group []sortItem, offset int) (hasDigits bool) {
-	for part := range slices.Chunk(group, prefetchGroupSize) {
+	for part := range slices.Chunk(group, prefetch.GroupSize) {
 		s.arena.prefetchKeyRecords(part)
 		for i, item := range part {
 			suffix := s.getSuffix(item, offset)
@@ -173,29 +175,19 @@ func (s *keySorter) sortByDigit(group []sortItem) {
 }
 
 // prefetchKeyRecords overlaps the cache misses of reading the keys of items.
-// Its result only keeps the compiler from removing the loads.
-//
-//go:noinline
-func (a *arena) prefetchKeyRecords(items []sortItem) (sum uint32) {
+func (a *arena) prefetchKeyRecords(items []sortItem) {
+	var queue prefetch.Queue
 	for _, item := range items {
-		sum += a.words[item.getRecord()+keySizeWord] + a.getNextLineWord(item.getRecord()+keySizeWord)
+		queue.AddBytes(a.getRecordStart(item.getRecord(), keyLineCount))
 	}
-	return sum
+	queue.Flush()
 }
 
 // prefetchValues is prefetchKeyRecords for the newest versions of items.
-//
-//go:noinline
-func (a *arena) prefetchValues(items []sortItem) (sum uint32) {
+func (a *arena) prefetchValues(items []sortItem) {
+	var queue prefetch.Queue
 	for _, item := range items {
-		version := address(a.words[item.getRecord()+newestVersionWord])
-		sum += a.words[version] + a.getNextLineWord(version)
+		queue.AddBytes(a.getRecordStart(address(a.words[item.getRecord()+newestVersionWord]), valueLineCount))
 	}
-	return sum
-}
-
-// getNextLineWord reads the cache line after that of start, or the last one.
-func (a *arena) getNextLineWord(start address) uint32 {
-	const lineLength = 64 / wordSize
-	return a.words[min(int(start)+lineLength, len(a.words)-1)]
+	queue.Flush()
 }

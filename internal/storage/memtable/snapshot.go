@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/prefetch"
 )
 
 // State is what a Snapshot says about a key.
@@ -43,6 +44,13 @@ func (s *Snapshot) Get(key []byte) ([]byte, State) {
 	return nil, Unwritten
 }
 
+// QueueSlot adds the first memory that Get reads for key to queue.
+func (s *Snapshot) QueueSlot(queue *prefetch.Queue, key []byte) {
+	if t := s.table; t != nil {
+		prefetch.AddValue(queue, &t.slots[t.locateSlot(maphash.Bytes(t.seed, key))])
+	}
+}
+
 // readRecord returns Unwritten if the key has no version in s that follows deleted, which may be nil.
 func (s *Snapshot) readRecord(record address, deleted *deletion) ([]byte, State) {
 	version := s.table.arena.findVersion(record, s.end)
@@ -68,7 +76,8 @@ func (s *Snapshot) Export(writer kv.Writer, yield func()) {
 	}
 	arena := &s.table.arena
 	for keyspace := range len(s.table.order.records) {
-		for group := range slices.Chunk(arena.sortKeys(s.table.order.listRecords(keyspace), yield), prefetchGroupSize) {
+		sorted := arena.sortKeys(s.table.order.listRecords(keyspace), yield)
+		for group := range slices.Chunk(sorted, prefetch.GroupSize) {
 			arena.prefetchKeyRecords(group)
 			arena.prefetchValues(group)
 			for _, item := range group {

@@ -14,6 +14,7 @@ import (
 	"unsafe"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/prefetch"
 )
 
 const (
@@ -22,8 +23,6 @@ const (
 	slotsPerKey = 2
 	// A Table has slots for one key per bytesPerKey bytes of its size.
 	bytesPerKey = 160
-	// prefetchGroupSize is about the number of cache misses that a core can overlap.
-	prefetchGroupSize = 32
 )
 
 // Demand is the size of some batches, and the number of their operations.
@@ -106,13 +105,13 @@ type hashedWrite struct {
 
 // Write adds a valid batch, without its tables.
 func (t *Table) Write(batch kv.Batch) {
-	group := make([]hashedWrite, 0, prefetchGroupSize)
+	group := make([]hashedWrite, 0, prefetch.GroupSize)
 	for operation := range batch.AllValid() {
 		switch operation.Kind {
 		case kv.OperationSet, kv.OperationDelete:
 			hash := maphash.Bytes(t.seed, operation.Key)
 			group = append(group, hashedWrite{operation.Key, operation.Value, hash, operation.Kind != kv.OperationSet})
-			if len(group) == prefetchGroupSize {
+			if len(group) == prefetch.GroupSize {
 				group = t.writeGroup(group)
 			}
 		case kv.OperationDeleteRange:
@@ -127,7 +126,7 @@ func (t *Table) Write(batch kv.Batch) {
 // writeGroup returns group without its elements.
 func (t *Table) writeGroup(group []hashedWrite) []hashedWrite {
 	t.prefetchKeys(group)
-	added := make([]address, 0, prefetchGroupSize)
+	added := make([]address, 0, prefetch.GroupSize)
 	for i := range group {
 		if record, isNew := t.writeKey(&group[i]); isNew {
 			added = append(added, record)
@@ -138,17 +137,18 @@ func (t *Table) writeGroup(group []hashedWrite) []hashedWrite {
 }
 
 // prefetchKeys overlaps the cache misses that the atomic stores of writeKey would order.
-// Its result only keeps the compiler from removing the loads.
-//
-//go:noinline
-func (t *Table) prefetchKeys(group []hashedWrite) (sum uint64) {
+func (t *Table) prefetchKeys(group []hashedWrite) {
+	var queue prefetch.Queue
 	for i := range group {
-		sum += t.slots[t.locateSlot(group[i].hash)].Load()
+		prefetch.AddValue(&queue, &t.slots[t.locateSlot(group[i].hash)])
 	}
+	queue.Flush()
 	for i := range group {
-		sum += uint64(t.arena.getKeySize(address(t.slots[t.locateSlot(group[i].hash)].Load())))
+		if content := t.slots[t.locateSlot(group[i].hash)].Load(); uint32(content>>32) == uint32(group[i].hash) {
+			queue.AddBytes(t.arena.getRecordStart(address(content), keyLineCount))
+		}
 	}
-	return sum
+	queue.Flush()
 }
 
 func (t *Table) writeKey(write *hashedWrite) (_ address, isNew bool) {

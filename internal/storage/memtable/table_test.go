@@ -14,6 +14,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/kv/kvtest"
+	"github.com/vokara/cellindex/internal/base/prefetch"
 )
 
 func reserveNothing(int) (release func()) { return func() {} }
@@ -26,7 +27,7 @@ var keyGenerator = rapid.Custom(func(t *rapid.T) []byte {
 })
 
 var batchGenerator = rapid.Custom(func(t *rapid.T) (batch kv.Batch) {
-	for range rapid.IntRange(1, 2*prefetchGroupSize).Draw(t, "count") {
+	for range rapid.IntRange(1, 2*prefetch.GroupSize).Draw(t, "count") {
 		switch key, kind := keyGenerator.Draw(t, "key"), rapid.IntRange(0, 19).Draw(t, "kind"); {
 		case kind < 14:
 			batch.Set(key, rapid.SliceOfN(rapid.Byte(), 0, 5).Draw(t, "value"))

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/prefetch"
 	"github.com/vokara/cellindex/internal/storage/offheap"
 )
 
@@ -83,8 +84,9 @@ type Partition struct {
 	// lastWrites holds the stamp of the last Update of any key in each stripe.
 	lastWrites     [writeStripeCount]atomic.Uint64
 	rangeDeletions rangeStamps
-	// filledKeyspaces saves Update a search, which misses the CPU's caches, in any other keyspace.
-	filledKeyspaces [256]atomic.Bool
+	// filledKeyspaces saves Update all work in any other keyspace, except for its stamp in lastSkippedWrites.
+	filledKeyspaces   [256]atomic.Bool
+	lastSkippedWrites [256]atomic.Uint64
 	// lastIngestion is the stamp below which absent rows are invalid.
 	lastIngestion atomic.Uint64
 }
@@ -96,7 +98,7 @@ func (c *Cache) NewPartition() *Partition {
 
 // Get returns a copy of the row of key at version, if it is cached.
 func (p *Partition) Get(key []byte, version uint64) (row Row, isCached bool) {
-	id, shard, _ := p.locateKey(key)
+	id, shard := p.locateKey(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	cached := shard.findRecord(id)
@@ -116,30 +118,85 @@ func (p *Partition) Get(key []byte, version uint64) (row Row, isCached bool) {
 
 // Fill offers the row that the store holds for key at version.
 func (p *Partition) Fill(key []byte, version uint64, row Row) {
-	id, shard, lastWrite := p.locateKey(key)
+	id, shard := p.locateKey(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if isFilled := &p.filledKeyspaces[kv.GetKeyspace(key)]; !isFilled.Load() {
+	keyspace := kv.GetKeyspace(key)
+	if isFilled := &p.filledKeyspaces[keyspace]; !isFilled.Load() {
 		isFilled.Store(true)
 	}
 	// The last ingestion may have added a present row, which earlier versions then lack.
-	unchangedSince := max(lastWrite.Load(), p.rangeDeletions.findLastStamp(key), p.lastIngestion.Load())
+	unchangedSince := max(p.locateLastWrite(id).Load(), p.lastSkippedWrites[keyspace].Load(),
+		p.rangeDeletions.findLastStamp(key), p.lastIngestion.Load())
 	if unchangedSince <= stampEnd(version) {
 		shard.appendRecord(shard.findRecord(id).slot, id, unchangedSince, row)
 	}
 }
 
-// Update records a write. The store must call it before version becomes
+// rowUpdate is a set or the deletion of one key.
+type rowUpdate struct {
+	id  rowID
+	row Row
+}
+
+// Update records a valid batch, without its tables. The store must call it before version becomes
 // readable. It adds no key, so a follower's writes evict nothing.
-func (p *Partition) Update(key []byte, version uint64, row Row) {
-	id, shard, lastWrite := p.locateKey(key)
+func (p *Partition) Update(writes kv.Batch, version uint64) {
+	group, stamp := make([]rowUpdate, 0, prefetch.GroupSize), stampStart(version)
+	for write := range writes.AllValid() {
+		switch write.Kind {
+		case kv.OperationSet, kv.OperationDelete:
+			if p.trySkipWrite(kv.GetKeyspace(write.Key), stamp) {
+				continue
+			}
+			id, _ := p.locateKey(write.Key)
+			group = append(group, rowUpdate{id, Row{Value: write.Value, Exists: write.Kind == kv.OperationSet}})
+			if len(group) == prefetch.GroupSize {
+				group = p.updateGroup(group, stamp)
+			}
+		case kv.OperationDeleteRange:
+			for keyspace := kv.GetKeyspace(write.Key); keyspace <= kv.GetKeyspace(write.End); keyspace++ {
+				p.rangeDeletions[keyspace].Store(stampEnd(version))
+			}
+		}
+	}
+	p.updateGroup(group, stamp)
+}
+
+// trySkipWrite succeeds if keyspace has no rows. It stores stamp before its last load of filledKeyspaces, and
+// Fill accesses the two in the opposite order, so the first Fill of keyspace sees each write that was skipped.
+func (p *Partition) trySkipWrite(keyspace int, stamp uint64) (isSkipped bool) {
+	isFilled, lastSkipped := &p.filledKeyspaces[keyspace], &p.lastSkippedWrites[keyspace]
+	if !isFilled.Load() && lastSkipped.Load() != stamp {
+		lastSkipped.Store(stamp)
+	}
+	return !isFilled.Load()
+}
+
+// updateGroup returns group without its elements.
+func (p *Partition) updateGroup(group []rowUpdate, stamp uint64) []rowUpdate {
+	var queue prefetch.Queue
+	for i := range group {
+		hash := group[i].id.hash
+		queue.AddBytes(p.cache.shards[hash%shardCount].locateSet(hash))
+		prefetch.AddValue(&queue, p.locateLastWrite(group[i].id))
+	}
+	queue.Flush()
+	for i := range group {
+		p.cache.queueRecord(&queue, group[i].id.hash)
+	}
+	queue.Flush()
+	for i := range group {
+		p.updateRow(group[i].id, stamp, group[i].row)
+	}
+	return group[:0]
+}
+
+func (p *Partition) updateRow(id rowID, stamp uint64, row Row) {
+	shard := &p.cache.shards[id.hash%shardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	stamp := stampStart(version)
-	lastWrite.Store(stamp)
-	if !p.filledKeyspaces[kv.GetKeyspace(key)].Load() {
-		return
-	}
+	p.locateLastWrite(id).Store(stamp)
 	cached := shard.findRecord(id)
 	if cached.record == nil {
 		return
@@ -147,13 +204,6 @@ func (p *Partition) Update(key []byte, version uint64, row Row) {
 	isOverwritten := cached.overwrite(stamp, row)
 	if !isOverwritten {
 		shard.appendRecord(cached.slot, id, stamp, row)
-	}
-}
-
-// DeleteRange records a range deletion, under the same rule as Update.
-func (p *Partition) DeleteRange(bounds kv.Range, version uint64) {
-	for keyspace := kv.GetKeyspace(bounds.Start); keyspace <= kv.GetKeyspace(bounds.End); keyspace++ {
-		p.rangeDeletions[keyspace].Store(stampEnd(version))
 	}
 }
 
@@ -181,8 +231,12 @@ type rangeStamps [256]atomic.Uint64
 
 func (r *rangeStamps) findLastStamp(key []byte) uint64 { return r[kv.GetKeyspace(key)].Load() }
 
-func (p *Partition) locateKey(key []byte) (rowID, *shard, *atomic.Uint64) {
+func (p *Partition) locateKey(key []byte) (rowID, *shard) {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	hash := maphash.Bytes(p.cache.seed, key) + uint64(p.id)*oddMultiplier
-	return rowID{hash, p.id, key}, &p.cache.shards[hash%shardCount], &p.lastWrites[hash%writeStripeCount]
+	return rowID{hash, p.id, key}, &p.cache.shards[hash%shardCount]
+}
+
+func (p *Partition) locateLastWrite(id rowID) *atomic.Uint64 {
+	return &p.lastWrites[id.hash%writeStripeCount]
 }

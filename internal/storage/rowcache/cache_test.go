@@ -23,10 +23,42 @@ func isCached(partition *Partition, key []byte, version uint64) bool {
 	return isCached
 }
 
+func updateRow(partition *Partition, key []byte, version uint64, row Row) {
+	var writes kv.Batch
+	if row.Exists {
+		writes.Set(key, row.Value)
+	} else {
+		writes.Delete(key)
+	}
+	partition.Update(writes, version)
+}
+
+func TestPrefetchRowsReturnsTheUncachedKeys(t *testing.T) {
+	partition := newSmallestCache(t).NewPartition()
+	partition.Fill(makeKey(1), 1, Row{})
+	require.Empty(t, partition.PrefetchRows([][]byte{makeKey(1)}))
+
+	empty := newSmallestCache(t).NewPartition()
+	var keys [][]byte
+	for number := range 100 {
+		keys = append(keys, makeKey(number))
+	}
+	// The tag of an empty slot matches one hash in 65,536.
+	require.Greater(t, len(empty.PrefetchRows(keys)), 95)
+}
+
 func TestFillIsRefusedAfterALaterWrite(t *testing.T) {
 	for name, write := range map[string]func(*Partition){
-		"update":         func(p *Partition) { p.Update(makeKey(1), 6, Row{}) },
-		"range deletion": func(p *Partition) { p.DeleteRange(kv.AllKeys(), 6) },
+		"update": func(p *Partition) { updateRow(p, makeKey(1), 6, Row{}) },
+		"range deletion": func(p *Partition) {
+			var writes kv.Batch
+			writes.DeleteRange(kv.AllKeys())
+			p.Update(writes, 6)
+		},
+		"update in a keyspace with rows": func(p *Partition) {
+			p.Fill(makeKey(2), 5, Row{})
+			updateRow(p, makeKey(1), 6, Row{})
+		},
 	} {
 		partition := newSmallestCache(t).NewPartition()
 		write(partition)
@@ -76,7 +108,7 @@ func TestCachedRowsEqualTheLastWrite(t *testing.T) {
 					Exists: true,
 				}
 			}
-			partition.Update(key, version, *expected)
+			updateRow(partition, key, version, *expected)
 		} else if actual, isCached := partition.Get(key, version); isCached {
 			require.Equal(t, *expected, actual)
 			hitCount++

@@ -1,50 +1,50 @@
 package rowcache
 
+// This file loads the memory of many keys together. Get and Update alone wait for one cache miss at a time,
+// because their atomic operations order them. See journal/overlapped-misses.md.
+
 import (
 	"encoding/binary"
 
-	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/prefetch"
 )
 
-// prefetchGroupSize is about the number of cache misses that a core can overlap.
-const prefetchGroupSize = 32
+// prefetchedRecordSize covers a typical object.
+const prefetchedRecordSize = 3 * prefetch.LineSize
 
-// PrefetchUpdates loads the memory that Update needs for writes into the CPU's caches.
-// Update alone waits for one miss at a time, because its atomic operations order them.
-// See journal/saturated-cell.md.
-func (p *Partition) PrefetchUpdates(writes kv.Batch) {
-	hashes := make([]uint64, 0, prefetchGroupSize)
-	for write, err := range writes.All() {
-		if err != nil || !p.filledKeyspaces[kv.GetKeyspace(write.Key)].Load() {
-			continue
-		}
-		id, _, _ := p.locateKey(write.Key)
+// PrefetchRows loads what Get needs for keys into the CPU's caches. It returns the keys that are probably
+// not cached, in the memory of keys.
+func (p *Partition) PrefetchRows(keys [][]byte) (uncached [][]byte) {
+	var queue prefetch.Queue
+	hashes := make([]uint64, 0, prefetch.GroupSize)
+	for _, key := range keys {
+		id, shard := p.locateKey(key)
+		queue.AddBytes(shard.locateSet(id.hash))
 		hashes = append(hashes, id.hash)
-		if len(hashes) == prefetchGroupSize {
-			p.cache.prefetchRecords(hashes)
-			hashes = hashes[:0]
+	}
+	queue.Flush()
+	uncached = keys[:0]
+	for i, hash := range hashes {
+		if isCached := p.cache.queueRecord(&queue, hash); !isCached {
+			uncached = append(uncached, keys[i])
 		}
 	}
-	p.cache.prefetchRecords(hashes)
+	queue.Flush()
+	return uncached
 }
 
-// prefetchRecords reads without the shards' mutexes, which is harmless because any slot gives a valid
-// offset. Its result only keeps the compiler from removing the loads.
+// queueRecord reads the set of hash without the shard's mutex, which is harmless because any slot gives a
+// valid offset.
 //
 //go:norace
-//go:noinline
-func (c *Cache) prefetchRecords(hashes []uint64) (sum byte) {
-	for _, hash := range hashes {
-		sum += c.shards[hash%shardCount].locateSet(hash)[0]
-	}
-	for _, hash := range hashes {
-		shard := &c.shards[hash%shardCount]
-		for set := shard.locateSet(hash); len(set) > 0; set = set[slotSize:] {
-			if content := binary.LittleEndian.Uint64(set); content&^positionMask == (rowID{hash: hash}).tag() {
-				offset := content & positionMask % uint64(len(shard.ring))
-				sum += shard.ring[offset] + shard.ring[min(offset+setSize, uint64(len(shard.ring)-1))]
-			}
+func (c *Cache) queueRecord(queue *prefetch.Queue, hash uint64) (isCached bool) {
+	shard := &c.shards[hash%shardCount]
+	for set := shard.locateSet(hash); len(set) > 0; set = set[slotSize:] {
+		if content := binary.LittleEndian.Uint64(set); content&^positionMask == (rowID{hash: hash}).tag() {
+			record := shard.ring[content&positionMask%uint64(len(shard.ring)):]
+			queue.AddBytes(record[:min(len(record), prefetchedRecordSize)])
+			isCached = true
 		}
 	}
-	return sum
+	return isCached
 }

@@ -25,6 +25,9 @@ func TestBandwidthFollowsTheBudgetUpToItsLimit(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			measureDelay := func() time.Duration { return test.excessDelay }
 			budget := scheduling.NewBudget(scheduling.BudgetConfig{MeasureExcessDelay: measureDelay})
+			// A move yields to a new backlog, and has its guaranteed share once that has lasted.
+			budget.GetExcessDelay()
+			time.Sleep(time.Minute)
 			limit := newBandwidth(Config{BytesPerSecond: test.limitMiB << 20, Budget: budget})
 			const duration = 10 * time.Second
 			size, startTime := int(test.expectedMiBPerSecond*duration.Seconds())<<20, time.Now()

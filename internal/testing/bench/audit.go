@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,9 @@ func AuditByListing(
 	ctx context.Context, target Target, dataset *workload.Dataset, share Share, progress ProgressFunc,
 ) error {
 	chunks, generator := listChunks(dataset, share, listChunkSize), workload.NewGenerator(dataset, 0)
+	// In the order of their keys, the chunks of all generators would load one partition at a time.
+	rand.Shuffle(len(chunks), func(i, j int) { chunks[i], chunks[j] = chunks[j], chunks[i] })
+	slices.SortStableFunc(chunks, func(a, b chunk) int { return a.bucketIndex - b.bucketIndex })
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(listConcurrency)
 	for current := range iterateChunks(chunks, progress) {

@@ -53,14 +53,22 @@ type preloader struct {
 
 // PreloadByImport is like Preload, but imports whole buckets. Running it again continues
 // where it stopped. A bucket that holds other objects gets its objects by PUT.
+// The caller with share 0 must have created the first bucket, and split it at Dataset.ListBoundaries.
 func PreloadByImport(
 	ctx context.Context, target RegionTarget, dataset *workload.Dataset, share Share,
 	progress ProgressFunc,
 ) error {
 	p := &preloader{target: target, dataset: dataset, progress: progress}
 	p.reportTime, p.occupied = time.Now(), map[int]chunk{}
+	firstWholeIndex := 0
+	if len(dataset.ListBoundaries()) > 0 {
+		firstWholeIndex = 1
+		if err := p.importPartitions(ctx, share); err != nil {
+			return err
+		}
+	}
 	concurrency := min(importsPerCore*runtime.GOMAXPROCS(0), maxConcurrentImportCount)
-	runs := p.splitIntoRuns(p.selectBuckets(share), concurrency)
+	runs := p.splitIntoRuns(p.selectBuckets(share, firstWholeIndex), concurrency)
 	importRun := func(ctx context.Context, _ int, run *bucketRun) error { return p.importRun(ctx, run.buckets) }
 	if err := concurrent.ForEach(ctx, concurrency, runs, importRun); err != nil {
 		return err
@@ -72,11 +80,12 @@ func PreloadByImport(
 
 // selectBuckets returns a range of routing keys with an equal share of the objects. It
 // ignores the cells, about which the generators' routing maps can differ.
-func (p *preloader) selectBuckets(share Share) (selected []keyedBucket) {
-	hasher, buckets := routing.MustParseMap(p.target.Map()).Hasher(), make([]keyedBucket, len(p.dataset.Buckets))
+func (p *preloader) selectBuckets(share Share, firstIndex int) (selected []keyedBucket) {
+	hasher := routing.MustParseMap(p.target.Map()).Hasher()
+	buckets := make([]keyedBucket, len(p.dataset.Buckets)-firstIndex)
 	var objectCount, precedingCount uint64
-	for i, bucket := range p.dataset.Buckets {
-		buckets[i] = keyedBucket{hasher.Key(bucket.Account, bucket.Name), i}
+	for i, bucket := range p.dataset.Buckets[firstIndex:] {
+		buckets[i] = keyedBucket{hasher.Key(bucket.Account, bucket.Name), firstIndex + i}
 		objectCount += bucket.ObjectCount
 	}
 	slices.SortFunc(buckets, func(a, b keyedBucket) int { return a.routingKey.Compare(b.routingKey) })
@@ -132,7 +141,7 @@ func (p *preloader) newSource(bucketIndex int) client.ImportSource {
 		Account:  bucket.Account,
 		Bucket:   bucket.Name,
 		ID:       p.dataset.IdentifyContent(bucketIndex),
-		Versions: p.dataset.IterateVersions(bucketIndex),
+		Versions: p.dataset.IterateVersions(bucketIndex, nil),
 		// The locations of a data set are distinct, so the cell need not store and compare them.
 		Options: &cellindexv1.ImportOptions{
 			AllowSharedLocations: true, AcceptFreedLocations: true,

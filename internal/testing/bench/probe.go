@@ -27,7 +27,7 @@ const (
 type ProbeResult struct {
 	// Interval is the longest time between two probes of one cell.
 	Interval time.Duration
-	// CellAccounts holds the indexes of the accounts with a bucket in each probed cell.
+	// CellAccounts holds the indexes of the accounts with a bucket or partition in each probed cell at the start.
 	CellAccounts  map[routing.CellID][]int
 	LongestOutage Outage
 	// LastOutage ended last among those of at least minOutageSeconds. With a long Interval, an
@@ -83,7 +83,7 @@ type probedCell struct {
 // newProber creates a bucket in each cell of config.Share that holds a part of the data set.
 func newProber(ctx context.Context, target Target, recorder *recorder, config *RunConfig) (*prober, error) {
 	p := &prober{target: target, recorder: recorder, timeout: config.Timeout}
-	p.result.CellAccounts = listCellAccounts(config.Dataset, recorder.bucketCells, config.Share)
+	p.result.CellAccounts = listCellAccounts(recorder.attributor, config.Share)
 	var calls []workload.Call
 	isCovered, cellCount := map[routing.CellID]bool{}, len(p.result.CellAccounts)
 	// The search is bounded because a cell may own only moved buckets.
@@ -108,11 +108,13 @@ func ComputeProbeInterval(cellCount int, callsPerSecond float64) time.Duration {
 	return max(minProbeInterval, time.Duration(intervalSeconds*float64(time.Second)))
 }
 
-func listCellAccounts(dataset *workload.Dataset, bucketCells []routing.CellID, share Share) map[routing.CellID][]int {
+func listCellAccounts(attributor *attributor, share Share) map[routing.CellID][]int {
 	cellAccounts := map[routing.CellID][]int{}
-	for bucketIndex, cell := range bucketCells {
-		if share.Contains(int(cell)) {
-			cellAccounts[cell] = append(cellAccounts[cell], dataset.Buckets[bucketIndex].AccountIndex)
+	for bucketIndex, bucket := range attributor.buckets {
+		for _, cell := range attributor.listCells(bucketIndex) {
+			if share.Contains(int(cell)) {
+				cellAccounts[cell] = append(cellAccounts[cell], bucket.AccountIndex)
+			}
 		}
 	}
 	for cell, accounts := range cellAccounts {

@@ -15,8 +15,9 @@ import (
 type recorder struct {
 	dataset      *workload.Dataset
 	watchedCells []routing.CellID
-	// bucketCells holds the cell of each bucket of dataset at the start of the run.
-	bucketCells []routing.CellID
+	// watchedBucketIndex is -1 if no bucket of dataset is watched.
+	watchedBucketIndex int
+	attributor         *attributor
 
 	mutex  sync.Mutex
 	result Result
@@ -24,10 +25,12 @@ type recorder struct {
 
 func newRecorder(target Target, config *RunConfig) *recorder {
 	dataset := config.Dataset
-	r := &recorder{
-		dataset:      dataset,
-		watchedCells: config.WatchedCells,
-		bucketCells:  make([]routing.CellID, len(dataset.Buckets)),
+	isWatched := func(bucket workload.Bucket) bool { return bucket.Account+"/"+bucket.Name == config.WatchedBucket }
+	return &recorder{
+		dataset:            dataset,
+		watchedCells:       config.WatchedCells,
+		watchedBucketIndex: slices.IndexFunc(dataset.Buckets, isWatched),
+		attributor:         newAttributor(target, config),
 		result: Result{
 			Workload:       dataset.Spec.Name,
 			AccountCount:   dataset.AccountCount,
@@ -36,19 +39,15 @@ func newRecorder(target Target, config *RunConfig) *recorder {
 			Timeline:       make([]Second, config.Duration/time.Second),
 		},
 	}
-	for i, bucket := range dataset.Buckets {
-		r.bucketCells[i] = target.Locate(bucket.Account, bucket.Name)
-	}
-	return r
 }
 
 func (r *recorder) recordCall(call workload.Call, scheduledAt time.Time, sendLag time.Duration, err error) {
-	latency, cell := time.Since(scheduledAt), r.bucketCells[call.BucketIndex]
+	latency, cell := time.Since(scheduledAt), r.attributor.findCell(call)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.result.Record(Completion{
 		Cell:        cell,
-		IsWatched:   slices.Contains(r.watchedCells, cell),
+		IsWatched:   slices.Contains(r.watchedCells, cell) || call.BucketIndex == r.watchedBucketIndex,
 		Operation:   call.Operation,
 		ScheduledAt: scheduledAt,
 		SendLag:     sendLag,

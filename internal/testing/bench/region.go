@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,6 +60,13 @@ func (p ClientPool) Submit(request *cellindexv1.Request, deadline time.Time, don
 // Locate implements Target.
 func (p ClientPool) Locate(account, bucket string) routing.CellID {
 	return p[0].Locate(account, bucket)
+}
+
+// Map implements MappedTarget.
+func (p ClientPool) Map() *cellindexv1.RoutingMap {
+	return slices.MaxFunc(p, func(a, b *client.Client) int {
+		return routing.ParseVersion(a.Map().Version).Compare(routing.ParseVersion(b.Map().Version))
+	}).Map()
 }
 
 // RouteCounts counts the attempts that did not go straight to a leader, including those of the warm-up.

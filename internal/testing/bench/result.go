@@ -23,9 +23,11 @@ type Result struct {
 	Seeds          []uint64
 	GeneratorCount int
 
-	// Cells attributes each call to the cell that owned its bucket at the start.
-	Cells    map[routing.CellID]*OperationLatencies
-	Timeline []Second
+	// Cells attributes each call to the cell that owned its key when it ended.
+	Cells map[routing.CellID]*OperationLatencies
+	// OwnDataset and WatchedDataset divide the calls by their data set. They are empty without AddWatched.
+	OwnDataset, WatchedDataset OperationLatencies
+	Timeline                   []Second
 	// SendLag is the time by which calls were sent after their scheduled time. Its
 	// failures are the calls that were not sent, any of which makes the run void.
 	SendLag Latencies
@@ -34,6 +36,7 @@ type Result struct {
 	WrongAnswerCount   int64
 	// ErrorSamples holds wrong answers in preference to other errors.
 	ErrorSamples []string
+	CellErrors   map[routing.CellID]cellErrors
 
 	Routes              RouteCounts
 	Probes              ProbeResult
@@ -62,7 +65,7 @@ func (l *OperationLatencies) MergeOperations() (total Latencies) {
 
 // Second covers the calls that were scheduled in one second of a run.
 type Second struct {
-	// Watched holds the calls to RunConfig.WatchedCells, and Other the rest.
+	// Watched holds the calls that RunConfig watches, and Other the rest.
 	Watched, Other Latencies
 	// ImpairedAccounts had a failed or slow call, and ImpairedCells a failed or slow probe.
 	ImpairedAccounts accountSet
@@ -96,8 +99,11 @@ type Completion struct {
 	Err              error
 }
 
-// Record adds a call to r. Of the warm-up, it keeps only the number of failures.
+// Record adds a call to r. Of the warm-up, it keeps only the failures.
 func (r *Result) Record(call Completion) {
+	if call.Err != nil {
+		r.recordCellError(call)
+	}
 	second := r.findSecond(call.ScheduledAt)
 	if second == nil {
 		if call.Err != nil && call.ScheduledAt.Before(r.StartTime) {
@@ -153,6 +159,8 @@ func (r *Result) Merge(other *Result) error {
 		r.Timeline[i].merge(second)
 	}
 	r.mergeTotals(other)
+	r.OwnDataset.merge(&other.OwnDataset)
+	r.WatchedDataset.merge(&other.WatchedDataset)
 	r.Routes.merge(other.Routes)
 	r.Probes.merge(other.Probes)
 	r.Garbage.merge(other.Garbage)
@@ -168,12 +176,23 @@ func (r *Result) AddWatched(other *Result) {
 	for i, second := range other.Timeline {
 		r.Timeline[i].Watched.Merge(second.Other)
 	}
+	for _, latencies := range r.Cells {
+		r.OwnDataset.merge(latencies)
+	}
+	for _, latencies := range other.Cells {
+		r.WatchedDataset.merge(latencies)
+	}
 	r.mergeTotals(other)
 }
 
 func (r *Result) mergeTotals(other *Result) {
 	for cell, latencies := range other.Cells {
 		r.ensureCell(cell).merge(latencies)
+	}
+	for _, kept := range other.CellErrors {
+		for pattern, cellError := range kept {
+			r.addCellError(pattern, cellError)
+		}
 	}
 	r.SendLag.Merge(other.SendLag)
 	r.WarmupFailureCount += other.WarmupFailureCount

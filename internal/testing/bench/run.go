@@ -33,8 +33,10 @@ type RunConfig struct {
 	Warmup, Duration time.Duration
 	// Timeout is each call's deadline, counted from its scheduled time.
 	Timeout time.Duration
-	// WatchedCells are reported apart from the other cells in the timeline.
-	WatchedCells []routing.CellID
+	// The calls to WatchedCells, and to WatchedBucket in any cell, are reported apart from
+	// the others in the timeline. WatchedBucket is empty or ACCOUNT/BUCKET.
+	WatchedCells  []routing.CellID
+	WatchedBucket string
 	// ProbeCells enables read-and-write probes.
 	ProbeCells bool
 	// GarbageCollector, if set, runs beside the load.
@@ -146,6 +148,9 @@ func (p *PreparedRun) RunAt(ctx context.Context, startTime time.Time) (*Result, 
 	}
 	result, end := &recorder.result, start.Add(config.Duration)
 	result.StartTime = start
+	mapContext, stopFollowingMap := context.WithCancel(ctx)
+	defer stopFollowingMap()
+	go recorder.attributor.followMap(mapContext)
 	concurrent.SleepUntil(ctx, start.Add(-config.Warmup))
 
 	var workers sync.WaitGroup

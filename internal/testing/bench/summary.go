@@ -31,6 +31,7 @@ type Summary struct {
 	ErrorSamples     []string `json:"error_samples,omitempty"`
 	// FailedCells are the cells in which at least one call failed.
 	FailedCells []routing.CellID `json:"failed_cells,omitempty"`
+	CellErrors  []CellError      `json:"cell_errors,omitempty"`
 	IsVoid      bool             `json:"void"`
 
 	// Operations has one element per operation that ran.
@@ -101,6 +102,7 @@ func (r *Result) Summarize(windowSeconds int) Summary {
 		WarmupErrorCount:     r.WarmupFailureCount,
 		WrongAnswerCount:     r.WrongAnswerCount,
 		ErrorSamples:         r.ErrorSamples,
+		CellErrors:           r.listCellErrors(),
 		IsVoid:               r.SendLag.Percentile(99) > MaxSendLag || r.SendLag.FailureCount > 0,
 		Total:                r.summarizeCells("ALL", (*OperationLatencies).MergeOperations),
 		SendLag:              r.SendLag.summarize(),
@@ -150,20 +152,25 @@ func (s *Summary) FindPercentiles(operation workload.Operation) Percentiles {
 	return Percentiles{}
 }
 
-// AddFloor sets the floor of each operation from a run of the null service, unless it
+// AddFloor sets the floor of each operation and of the total from a run of the null service, unless it
 // has one with a lower p99. The null service's PUT is the floor of DELETE too.
 func (s *Summary) AddFloor(floor Summary) {
 	floors := map[string]*Percentiles{}
-	for _, row := range floor.Operations {
+	for _, row := range append([]OperationSummary{floor.Total}, floor.Operations...) {
 		if !math.IsInf(float64(row.Region.P99), 0) {
 			floors[row.Operation] = &row.Region
 		}
 	}
 	floors[workload.Delete.String()] = floors[workload.Put.String()]
 	for i, row := range s.Operations {
-		if added := floors[row.Operation]; added != nil && (row.Floor == nil || added.P99 < row.Floor.P99) {
-			s.Operations[i].Floor = added
-		}
+		s.Operations[i].lowerFloor(floors[row.Operation])
+	}
+	s.Total.lowerFloor(floors[s.Total.Operation])
+}
+
+func (s *OperationSummary) lowerFloor(added *Percentiles) {
+	if added != nil && (s.Floor == nil || added.P99 < s.Floor.P99) {
+		s.Floor = added
 	}
 }
 

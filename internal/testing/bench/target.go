@@ -19,8 +19,15 @@ type Target interface {
 	// Submit starts a call without waiting for it. It calls done once, on any
 	// goroutine, at about deadline at the latest.
 	Submit(request *cellindexv1.Request, deadline time.Time, done Callback)
-	// Locate returns the cell that owns a bucket.
+	// Locate returns the cell that owns a bucket, or its first partition.
 	Locate(account, bucket string) routing.CellID
+}
+
+// MappedTarget is a Target whose buckets can be split and moved.
+type MappedTarget interface {
+	Target
+	// Map returns the newest known routing map, without I/O.
+	Map() *cellindexv1.RoutingMap
 }
 
 // awaitCall makes a call and waits for its outcome.

@@ -10,13 +10,13 @@ type Reporter interface {
 	Errorf(format string, arguments ...any)
 }
 
-// ExpectFailure fails t unless hasWrongResult is true. name is the bug's name
-// in the section "Known issues" of README.md.
+// ExpectFailure fails t unless hasWrongResult is true. name is the bug's heading
+// in docs/reference/known-issues.md.
 func ExpectFailure(t Reporter, name string, hasWrongResult bool) {
 	t.Helper()
 	if !hasWrongResult {
 		t.Errorf("known issue %q did not give its wrong result; if it is fixed, "+
-			"assert the correct result and delete its entry from README.md", name)
+			"assert the correct result and delete it from docs/reference/known-issues.md and README.md", name)
 		return
 	}
 	t.Logf("expected failure: known issue %q gave its wrong result", name)

@@ -36,7 +36,7 @@ func (e *executor) generateLoad(ctx context.Context, step Action) error {
 		return err
 	}
 	defer pool.Close()
-	historyClient, watchedCells := pool[0], listWatchedCells(step, pool)
+	historyClient, watchedCells := pool[0], listWatchedCells(step, routing.MustParseMap(pool.Map()))
 	neighbors := listNeighbors(routing.MustParseMap(historyClient.Map()), watchedCells)
 	outcome := &LoadOutcome{WatchedCells: watchedCells, Neighbors: neighbors}
 	sources, err := e.prepareSources(ctx, step, pool[1:], watchedCells)
@@ -64,10 +64,12 @@ func (e *executor) reportOutcome(ctx context.Context, outcome *LoadOutcome) erro
 }
 
 // listWatchedCells returns the cells that a fault stops. Unless a load has watched
-// traffic, they include the cell of its watched bucket.
-func listWatchedCells(step Action, region bench.Target) (cells []routing.CellID) {
+// traffic, they include the cells of its watched bucket.
+func listWatchedCells(step Action, routingMap *routing.Map) (cells []routing.CellID) {
 	if account, bucket, isWatched := strings.Cut(step.WatchedBucket, "/"); isWatched && step.WatchedTraffic == nil {
-		cells = append(cells, region.Locate(account, bucket))
+		for _, route := range routingMap.ListPartitions(routingMap.Hasher().Key(account, bucket)) {
+			cells = append(cells, route.Cell)
+		}
 	}
 	for _, action := range step.During {
 		if cell, isCell := action.Nodes.parseCell(); isCell {
@@ -106,7 +108,7 @@ func (e *executor) prepareSources(
 	if err != nil {
 		return nil, err
 	}
-	config.ProbeCells, config.WatchedCells = true, watchedCells
+	config.ProbeCells, config.WatchedCells, config.WatchedBucket = true, watchedCells, step.WatchedBucket
 	if step.CollectsGarbage {
 		routingMap := routing.MustParseMap(clients[0].Map())
 		config.GarbageCollector = bench.NewGarbageCollector(routingMap, config.Dataset, e.share)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -64,11 +65,9 @@ func (e *executor) checkHistories(
 	}
 	report := check.Histories(check.DefaultTimeout, histories...)
 	outcome.RecordedCallCount, outcome.ViolationCount = report.Total.CallCount, len(report.Violations)
-	outcome.FailedCallCount, outcome.OtherFailedCallCount = report.Total.FailedCallCount, report.Total.FailedCallCount
-	for name, statistics := range report.Cells {
-		if slices.ContainsFunc(watchedCells, func(cell routing.CellID) bool { return cell.String() == name }) {
-			outcome.OtherFailedCallCount -= statistics.FailedCallCount
-		}
+	outcome.FailedCallCount = report.Total.FailedCallCount
+	for _, recorded := range histories {
+		outcome.addOtherFailures(recorded.Calls, watchedCells)
 	}
 	if len(report.Violations) == 0 {
 		return nil
@@ -81,6 +80,19 @@ func (e *executor) checkHistories(
 		}
 	}
 	return nil
+}
+
+// addOtherFailures counts the failed calls that reach none of watchedCells.
+func (o *LoadOutcome) addOtherFailures(calls []history.Call, watchedCells []routing.CellID) {
+	for _, call := range calls {
+		isReached := func(cell routing.CellID) bool {
+			return call.Cell == cell.String() || slices.Contains(call.OtherCells, cell.String())
+		}
+		if !call.Outcome.IsAnswer() && !slices.ContainsFunc(watchedCells, isReached) {
+			o.OtherFailedCallCount++
+			o.FirstOtherFailure = cmp.Or(o.FirstOtherFailure, call.Cell+", in a history: "+call.Message)
+		}
+	}
 }
 
 // listWipedCells returns the cells that lose every replica during a load, and with them their last writes.

@@ -11,7 +11,7 @@ import (
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
 
-// Layout is a layout file. docs/layouts.md documents its keys.
+// Layout is a layout file. docs/contributing/layouts.md documents its keys.
 type Layout struct {
 	// Base names a layout in the same directory, which supplies the keys that this one omits.
 	Base      string   `yaml:"base"`

@@ -27,7 +27,7 @@ type observation struct {
 // measure returns NaN if the observation lacks its data.
 type measure func(*observation) float64
 
-// docs/layouts.md defines the measures. Those of actionMeasures need no load.
+// docs/contributing/layouts.md defines the measures. Those of actionMeasures need no load.
 var (
 	actionMeasures = map[string]measure{
 		"seconds":    (*observation).measureSeconds,
@@ -42,17 +42,22 @@ var (
 		"proxied_calls":      func(o *observation) float64 { return float64(o.summary.Routes.ProxiedCount) },
 		"send_lag_ms":        (*observation).measureSendLag,
 
-		"get_p99_ms":          measureOperation(workload.Get, getRegionP99),
-		"put_p99_ms":          measureOperation(workload.Put, getRegionP99),
-		"get_p99_floor_ratio": measureOperation(workload.Get, getFloorRatio),
-		"put_p99_floor_ratio": measureOperation(workload.Put, getFloorRatio),
-		"p99_ms":              measurePercentile(allCalls, 99),
-		"watched_p99_ms":      measurePercentile(watchedCalls, 99),
-		"watched_max_ms":      measurePercentile(watchedCalls, 100),
-		"watched_p99_ratio":   (*observation).compareWatchedCalls,
-		"neighbor_p99_ratio":  (*observation).compareNeighbors,
-		"other_p99_ratio":     (*observation).compareWithBaseline,
-		"p99_drift_ratio":     (*observation).measureDrift,
+		"get_p99_ms":             measureOperation(workload.Get, getRegionP99),
+		"put_p99_ms":             measureOperation(workload.Put, getRegionP99),
+		"get_p99_floor_ratio":    measureOperation(workload.Get, getFloorRatio),
+		"put_p99_floor_ratio":    measureOperation(workload.Put, getFloorRatio),
+		"list_p99_ms":            measureOperation(workload.List, getRegionP99),
+		"p99_floor_ratio":        (*observation).compareWithFloor,
+		"watched_get_p99_ratio":  compareDatasets(workload.Get),
+		"watched_put_p99_ratio":  compareDatasets(workload.Put),
+		"watched_list_p99_ratio": compareDatasets(workload.List),
+		"p99_ms":                 measurePercentile(allCalls, 99),
+		"watched_p99_ms":         measurePercentile(watchedCalls, 99),
+		"watched_max_ms":         measurePercentile(watchedCalls, 100),
+		"watched_p99_ratio":      (*observation).compareWatchedCalls,
+		"neighbor_p99_ratio":     (*observation).compareNeighbors,
+		"other_p99_ratio":        (*observation).compareWithBaseline,
+		"p99_drift_ratio":        (*observation).measureDrift,
 
 		"recovery_seconds":   (*observation).measureRecovery,
 		"failing_seconds":    (*observation).measureFailingPeriod,
@@ -202,6 +207,20 @@ func measureUsage(getValue func(*bench.Summary) float64) measure {
 
 func (o *observation) compareWatchedCalls() float64 {
 	return divideP99(measurePercentile(watchedCalls, 99)(o), measurePercentile(otherCalls, 99)(o))
+}
+
+func compareDatasets(operation workload.Operation) measure {
+	return func(o *observation) float64 {
+		watched, own := o.Load.Result.WatchedDataset[operation], o.Load.Result.OwnDataset[operation]
+		return divideP99(getPercentile(watched, 99), getPercentile(own, 99))
+	}
+}
+
+func (o *observation) compareWithFloor() float64 {
+	if o.summary.Total.Floor == nil {
+		return math.NaN()
+	}
+	return measurePercentile(allCalls, 99)(o) / float64(o.summary.Total.Floor.P99)
 }
 
 func (o *observation) compareNeighbors() float64 {

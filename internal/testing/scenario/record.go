@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -57,7 +58,7 @@ type LoadOutcome struct {
 	// These count the recorded calls without an answer, and those among them to cells that are not watched.
 	FailedCallCount, OtherFailedCallCount int
 	ViolationCount                        int
-	FirstViolation                        string `json:",omitzero"`
+	FirstViolation, FirstOtherFailure     string `json:",omitzero"`
 }
 
 func (o *LoadOutcome) merge(other *LoadOutcome) error {
@@ -65,9 +66,8 @@ func (o *LoadOutcome) merge(other *LoadOutcome) error {
 	o.FailedCallCount += other.FailedCallCount
 	o.OtherFailedCallCount += other.OtherFailedCallCount
 	o.ViolationCount += other.ViolationCount
-	if o.FirstViolation == "" {
-		o.FirstViolation = other.FirstViolation
-	}
+	o.FirstViolation = cmp.Or(o.FirstViolation, other.FirstViolation)
+	o.FirstOtherFailure = cmp.Or(o.FirstOtherFailure, other.FirstOtherFailure)
 	return o.Result.Merge(other.Result)
 }
 

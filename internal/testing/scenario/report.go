@@ -163,8 +163,14 @@ func (o *observation) findCause(measureName string) string {
 	case o.Load == nil:
 	case measureName == "history_violations":
 		return o.Load.FirstViolation
-	case len(o.summary.ErrorSamples) == 0:
-	case measureName == "wrong_answers" || measureName == "failed_calls":
+	case measureName == "failed_calls" || measureName == "other_failed_calls":
+		for _, cellError := range o.summary.CellErrors {
+			if measureName == "failed_calls" || !slices.Contains(o.Load.WatchedCells, cellError.Cell) {
+				return cellError.String()
+			}
+		}
+		return o.Load.FirstOtherFailure
+	case measureName == "wrong_answers" && len(o.summary.ErrorSamples) > 0:
 		return o.summary.ErrorSamples[0]
 	}
 	return ""

@@ -11,7 +11,7 @@ import (
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
-// Selector names the hosts of an action. docs/layouts.md lists its forms.
+// Selector names the hosts of an action. docs/contributing/layouts.md lists its forms.
 type Selector string
 
 const (

@@ -51,7 +51,7 @@ func validatePosition(action Action, isDuringLoad bool) error {
 		return fmt.Errorf("interval is %v and duration is %v, expected a positive interval, "+
 			"and for random faults at least that duration", action.Interval, action.Duration)
 	case !kind.isProcessAction() && !kind.isExternal() && !kind.isCoordinatorAction() && !kind.isGeneratorAction():
-		return fmt.Errorf("do is %q, expected one of the actions in docs/layouts.md", kind)
+		return fmt.Errorf("do is %q, expected one of the actions in docs/contributing/layouts.md", kind)
 	case isDuringLoad && (kind == kindLoad || kind == kindFloor):
 		return errors.New("the action is listed under during, expected it as a step")
 	case !isDuringLoad && (kind.isExternal() || action.At != 0):

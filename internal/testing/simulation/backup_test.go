@@ -281,7 +281,7 @@ func (r *backupRun) restoreLostCells() (stop func()) {
 				request := &cellindexv1.RestoreCellRequest{Cell: cell.Id, StoppedNodes: ListHosts(r.Machines...)}
 				_, err := cellindexv1.NewBackupServiceClient(connection).RestoreCell(ctx, request)
 				// No cell can show how a move has ended whose source and destination are both lost.
-				if err != nil && strings.Contains(err.Error(), "a copy that precedes a move") {
+				if err != nil && strings.Contains(err.Error(), "from a copy that precedes") {
 					request.AcceptUnverifiedLocations = true
 					_, err = cellindexv1.NewBackupServiceClient(connection).RestoreCell(ctx, request)
 				}

@@ -3,13 +3,16 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/client/replication"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
 )
 
@@ -96,5 +99,81 @@ func TestVersionBelowANullVersionFromBeforeVersioningIsRejected(t *testing.T) {
 		})
 		p.catchUp()
 		require.ErrorIs(t, err, pb.Error_PRECONDITION_FAILED)
+	})
+}
+
+func TestReturnedOwnerDoesNotResolveWhatTheOtherRegionHasReleased(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		newLabel := func(location string) *pb.ResolveLocationRequest {
+			described := p.callSource(&pb.GetBucketRequest{}).GetGetBucket()
+			return &pb.ResolveLocationRequest{
+				Account: bulkName, Bucket: bulkName, BucketId: described.Bucket.BucketId,
+				Key: "k", Location: []byte(location), WriteDeadline: described.SpanTime + int64(time.Second),
+			}
+		}
+		backward, earlier := p.reverse(), newLabel("replaced")
+		p.putLocation("k", "replaced")
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		backward.putLocation("k", "next")
+		require.NoError(t, backward.run(t.Context(), replication.CutOver))
+		time.Sleep(ownership.MaxDeadlineDistance)
+		later := newLabel("orphan")
+		require.Empty(t, p.collectSourceGarbage())
+		time.Sleep(10 * time.Second)
+
+		resolved, err := p.Source.ResolveLocation(t.Context(), earlier)
+		require.ErrorIs(t, err, pb.Error_INVALID_BUCKET_STATE, "the state is %v", resolved.GetState())
+		require.Equal(t, []string{"replaced"}, backward.collectSourceGarbage())
+		require.Equal(t, pb.ResolveLocationResponse_UNREFERENCED, p.callSource(later).GetResolveLocation().State)
+	})
+}
+
+func TestImportCannotMakeAStandbyDifferFromItsSource(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		p.catchUp()
+		imported := client.ImportSource{
+			Account: bulkName, Bucket: bulkName, ID: "input",
+			Options:  &pb.ImportOptions{ConfirmedVersionCount: new(int64(1))},
+			Versions: func(yield func(*pb.ObjectVersion, error) bool) { yield(&pb.ObjectVersion{Key: "k"}, nil) },
+		}
+		var refusal *pb.Error
+		require.NoError(t, p.Destination.ImportBuckets(t.Context(), slices.Values([]client.ImportSource{imported}),
+			func(result *pb.ImportResult) error {
+				refusal = result.Error
+				return nil
+			}))
+		p.catchUp()
+		require.Equal(t, pb.Error_INVALID_BUCKET_STATE, refusal.GetReason())
+	})
+}
+
+func TestVersionedStandbyFollowsAnUnversionedSourceButIsNotPromoted(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		p.callSource(&pb.PutBucketVersioningRequest{Enabled: true})
+		versionID := p.putLocation("k", "versioned")
+		p.catchUp()
+		stop := p.follow()
+		time.Sleep(time.Second)
+		p.callSource(&pb.DeleteObjectRequest{Key: "k", VersionId: versionID})
+		p.callSource(&pb.DeleteBucketRequest{})
+		p.callSource(&pb.CreateBucketRequest{})
+		for _, step := range []pb.RequestBody{
+			&pb.PutObjectRequest{Key: "k", Location: []byte("A")},
+			&pb.PutObjectRequest{Key: "l", Location: []byte("B")},
+			&pb.PutObjectRequest{Key: "k", Location: []byte("C")}, &pb.DeleteObjectRequest{Key: "l"},
+		} {
+			p.callSource(step)
+			time.Sleep(3 * time.Second)
+			// The first line has the settings.
+			require.Equal(t, p.exportLines(p.Source)[1:], p.exportLines(p.Destination)[1:])
+		}
+		require.ErrorIs(t, stop(), context.Canceled)
+		require.ErrorIs(t, p.run(t.Context(), replication.CutOver), replication.ErrRefused)
+		require.Empty(t, p.reverse().collectSourceGarbage())
+
+		require.NoError(t, replication.DeleteStandby(t.Context(), p.Destination, bulkName, bulkName))
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		p.requireEqualBuckets()
+		require.ElementsMatch(t, []string{"versioned", "A", "B"}, p.collectSourceGarbage())
 	})
 }

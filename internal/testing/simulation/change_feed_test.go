@@ -89,7 +89,8 @@ func TestReplayOfAFeedEqualsTheExportUnderRandomFaults(t *testing.T) {
 			return region.countSucceededOperations(cellindexv1.Operation_MERGE_BUCKET) > 0
 		})
 		stopMoves := i.moveBucket(nil)
-		i.injectFaults(stepCount / 2)
+		time.Sleep(5 * time.Second) // Few moves, splits and merges succeed during faults.
+		i.injectFaults(stepCount)
 		stopMoves()
 		stopSplits()
 		i.waitForOperations()

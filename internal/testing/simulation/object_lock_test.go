@@ -13,6 +13,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/verify/locks"
 )
 
@@ -37,14 +38,18 @@ func requireIntactLocks(region *Region, load *locks.Load) {
 func chooseLockKey(random *rand.Rand) string { return fmt.Sprint("key-", 1+random.IntN(3)) }
 
 func TestLocksHoldUnderRandomFaultsWithOneClockAYearOff(t *testing.T) {
-	runSeeds(t, regionShapes, func(_ *testing.T, region *Region) {
+	runSeeds(t, regionShapes, func(t *testing.T, region *Region) {
 		load := startLockLoad(region)
 		i := newInjector(region, []string{locks.Account + "/" + locks.Bucket})
 		i.omitFaultKinds("clock jump", "write burst")
 		stopMoves := i.moveBucket(nil)
 		stopSplits := i.repartitionBuckets(map[string]keyChooser{i.buckets[0]: chooseLockKey})
 		for _, offset := range []time.Duration{year, -year} {
-			restoreClock := region.WaitForVoters(faultedCell)[0].StepClock(offset)
+			status, err := region.fetchStatus() // A fault may have removed any cell.
+			require.NoError(t, err)
+			firstCell, err := routing.ParseCellID(status.Cells[0].Id)
+			require.NoError(t, err)
+			restoreClock := region.WaitForVoters(firstCell)[0].StepClock(offset)
 			i.injectFaults(stepCount / 4)
 			restoreClock()
 			region.WaitUntilHealthy()

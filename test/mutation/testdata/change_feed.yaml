@@ -27,7 +27,7 @@ RecentChangesIgnoreAnEviction:
 WaitingReaderStartsAtALaterEnd:
   package: internal/cell
   original: '&& !request.StartAtEnd &&'
-  replacement: '&&'
+  replacement: '&& request != nil &&'
   tests: TestReaderThatStartsAtTheEndMissesNoChangeDuringItsCall
 
 ChangeWakesNoReader:

@@ -146,3 +146,10 @@ ReusedReadingRefusesAnEndedRetention:
   replacement: 'return false'
   tests: TestRetentionEndsOnTimeAfterAnEarlierReadingOfTheClocks
   test_package: internal/testing/simulation
+
+ExpiryRemovesLockedVersions:
+  package: internal/cell/index
+  original: 'if !removed.isLatest { return b.applyVersionChanges(key, removal)'
+  replacement: 'if requested.ifNoncurrent { removal.cause = causePromotion }; if !removed.isLatest { return b.applyVersionChanges(key, removal)'
+  tests: TestLocksHoldUnderRandomFaultsWithOneClockAYearOff
+  test_package: internal/testing/simulation

@@ -24,3 +24,9 @@ BusyReplicaStaysHotAfterOneStall:
   original: '!isHot || !isHeld'
   replacement: '!isHot || false && isHeld'
   tests: TestLoadMeter_BusyReplicaThatKeepsUpIsHotOnlyAfterEachStall
+
+SaturatedLeaderGetsTermChecks:
+  package: client
+  original: 's.isSaturatedLocked(route.member) ||'
+  replacement: ''
+  tests: TestTermCheck_SparseClientSendsNoneWhileTheLeaderOrTheCheckerIsSaturated

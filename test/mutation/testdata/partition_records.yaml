@@ -189,7 +189,7 @@ RecordWithOtherBoundsIsUsed:
 
 RepairKeepsForeignGarbage:
   package: internal/cell/index
-  original: 'return !b.hasBeenSplit || (item.hasKey() && b.containsKey(string(item.key)))'
+  original: 'return !b.hasBeenSplit || (item.hasKey() && isInKeyRange(item.key, b.start, b.end))'
   replacement: 'return true'
   tests: TestRecoveryThatForgetsASplitDeliversNoGarbageOfTheOtherPartition
 

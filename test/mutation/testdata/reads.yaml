@@ -52,8 +52,15 @@ FollowerIgnoresPendingHandoff:
 AbsentKeyIgnoresPendingMarker:
   package: internal/cell/index
   original: 'reads.AddKey(encodeHistoryKey(b.routingKey, key, latestMarkerSlot))'
-  replacement: ''
+  replacement: '_ = reads'
   tests: TestGetOfAbsentKeyDependsOnlyOnThatKeyAndTheBucketHeader
+
+ListingIgnoresTheKeyAfterItsPage:
+  package: internal/base/kv
+  original: scanned.End = i.set.copySuccessor(i.Key())
+  replacement: scanned.End = slices.Clone(i.Key())
+  test_package: internal/cell/index
+  tests: TestReadThatAMutationChangesIsAffectedByIt
 
 AbsentKeyIgnoresPendingBucketDeletion:
   package: internal/base/kv

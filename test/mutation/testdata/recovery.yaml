@@ -170,7 +170,7 @@ MoveStartsBeforeItsDestinationIsBackedUp:
 
 RecoveryIgnoresItsLocations:
   package: internal/control/recovery
-  original: 'CommittedWrites: p.state.committedWrites'
+  original: 'CommittedWrites: p.state.committedWrites,'
   replacement: ''
   test_package: internal/testing/simulation
   tests: TestNoClockHidesThatASurvivorPrecedesReleasedGarbage

@@ -60,8 +60,8 @@ LaterWriteTakesALowerID:
 
 StandbyFreesLocations:
   package: internal/cell/index
-  original: 'return unownedGeneration'
-  replacement: 'return r.generation'
+  original: 'if r.isStandby() { return unownedGeneration }'
+  replacement: ''
   tests: TestStandbyFreesOnlyWhatItHasReleasedAsTheOwner
 
 EarlierWriterContinues:
@@ -72,14 +72,14 @@ EarlierWriterContinues:
 
 RecreatedBucketResolvesTheLabelsOfAStandby:
   package: internal/cell/index
-  original: '|| (r.roleChangeCount > 0 && id.generation < r.generation) {'
+  original: '|| (r.demotionCount > 0 && id.generation < r.generation) {'
   replacement: '{'
   tests: TestFormerOwnerNeverResolvesALocationAsUnreferenced
 
 RestoreCrossesACutover:
   package: internal/cell/index
-  original: 'if r.isStandby() || r.roleChangeCount != earlier.roleChangeCount {'
-  replacement: 'if r.isStandby() {'
+  original: '|| r.demotionCount != earlier.demotionCount {'
+  replacement: '{'
   tests: TestRestoreReachesNoTimeAtOrBeforeAStandby
 
 ExportResumesInALaterBucket:
@@ -97,8 +97,8 @@ ResumedExportDropsTheEarlierCursor:
 
 CutoverLeavesTheSourceAnOwner:
   package: client/replication
-  original: 'r.finishCatchingUp, r.applyLastChanges, r.demoteSource,'
-  replacement: 'r.finishCatchingUp, r.applyLastChanges,'
+  original: 'r.applyLastChanges, r.demoteSource,'
+  replacement: 'r.applyLastChanges,'
   test_package: internal/testing/simulation
   tests: TestEachLocationIsFreedByOneRegionAcrossTwoCutovers
 
@@ -133,13 +133,13 @@ RestoredVersionStaysSuperseded:
 InterruptedCutoverIsReversed:
   package: client/replication
   original: 'case isReversed && !decodeCheckpoint(standby).IsDemoted:'
-  replacement: 'case false:'
+  replacement: 'case isReversed && r.Mode == CutOver: return nil; case false:'
   test_package: internal/testing/simulation
   tests: TestInterruptedCutoverCannotBeReversed
 
 FormerSourceStaysDemotedAsAFollower:
   package: client/replication
-  original: 'r.checkpoint.IsDemoted = false'
+  original: 'r.checkpoint.IsDemoted, r.checkpoint.DemotedHistoryIDs = false, nil'
   replacement: ''
   test_package: internal/testing/simulation
   tests: TestInterruptedCutoverCannotBeReversed

@@ -102,3 +102,9 @@ FollowerConfirmsATableDuringItsFlush:
   original: 'isReserved && !slices.Contains(t.fetching, table)'
   replacement: isReserved
   tests: TestStagingFlushesALargeMemtableOnlyIfItOverlapsTheTable
+
+FirstFillOfAKeyspaceIgnoresSkippedWrites:
+  package: internal/storage/rowcache
+  original: lastSkipped.Store(stamp)
+  replacement: ''
+  tests: TestFillIsRefusedAfterALaterWrite

@@ -29,14 +29,14 @@ const maxJSONConnectionCount = 64
 
 // Target is the bench.Target of several independent callers of one router. Each call goes to a random one.
 type Target struct {
-	locator        bench.Target
+	locator        bench.MappedTarget
 	callers        []Caller
 	closeFunctions []func()
 }
 
 // NewTarget returns callerCount callers of routerURL, which is grpc://HOST:PORT or json://HOST:PORT.
 // security is nil for plaintext. locator only locates buckets. The caller closes the Target.
-func NewTarget(routerURL string, security *tls.Config, callerCount int, locator bench.Target) (*Target, error) {
+func NewTarget(routerURL string, security *tls.Config, callerCount int, locator bench.MappedTarget) (*Target, error) {
 	router, err := url.Parse(routerURL)
 	if err != nil || router.Port() == "" || router.Scheme != GRPCScheme && router.Scheme != JSONScheme {
 		return nil, fmt.Errorf("the router's URL is %q, expected grpc://HOST:PORT or json://HOST:PORT", routerURL)
@@ -89,6 +89,9 @@ func (t *Target) Submit(request *cellindexv1.Request, deadline time.Time, done b
 func (t *Target) Locate(account, bucket string) routing.CellID {
 	return t.locator.Locate(account, bucket)
 }
+
+// Map implements bench.MappedTarget.
+func (t *Target) Map() *cellindexv1.RoutingMap { return t.locator.Map() }
 
 // Close closes the connections.
 func (t *Target) Close() {

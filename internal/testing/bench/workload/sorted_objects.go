@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 const (
@@ -31,8 +33,28 @@ func (d *Dataset) IdentifyContent(bucketIndex int) string {
 	return fmt.Sprintf("%x", xxhash.Sum64String(description))
 }
 
-// IterateVersions yields the preloaded objects of a bucket in the order of their keys.
-func (d *Dataset) IterateVersions(bucketIndex int) iter.Seq2[*cellindexv1.ObjectVersion, error] {
+// ListBoundaries returns the keys that divide the first bucket into Spec.PartitionCount
+// partitions of about equal size, or into fewer if it has fewer groups.
+func (d *Dataset) ListBoundaries() (boundaries []string) {
+	objectCount := d.Buckets[0].ObjectCount
+	runLength := d.getUnsortedRunLength(objectCount)
+	runCount := (objectCount + runLength - 1) / runLength
+	partitionCount := min(uint64(d.Spec.PartitionCount), runCount)
+	for i := uint64(1); i < partitionCount; i++ {
+		first := i * runCount / partitionCount * runLength
+		boundaries = append(boundaries, routing.ShortenBoundary(d.formatKey(0, first-1), d.formatKey(0, first)))
+	}
+	return boundaries
+}
+
+func (d *Dataset) formatKey(bucketIndex int, objectIndex uint64) string {
+	return string(d.appendKey(nil, newPreloadedID(bucketIndex, objectIndex)))
+}
+
+// IterateVersions yields the preloaded objects of a bucket in the order of their keys. keys is nil for all.
+func (d *Dataset) IterateVersions(
+	bucketIndex int, keys *cellindexv1.KeyRange,
+) iter.Seq2[*cellindexv1.ObjectVersion, error] {
 	type object struct {
 		key   string
 		index uint64
@@ -41,7 +63,11 @@ func (d *Dataset) IterateVersions(bucketIndex int) iter.Seq2[*cellindexv1.Object
 		objectCount := d.Buckets[bucketIndex].ObjectCount
 		runLength := d.getUnsortedRunLength(objectCount)
 		run, buffer := make([]object, 0, min(runLength, objectCount)), []byte(nil)
-		for first := uint64(0); first < objectCount; first += runLength {
+		// The keys of every earlier run precede a key that is below the range.
+		startRunIndex := sort.Search(int((objectCount-1)/runLength), func(runIndex int) bool {
+			return d.formatKey(bucketIndex, uint64(runIndex+1)*runLength) >= keys.GetStart()
+		})
+		for first := uint64(startRunIndex) * runLength; first < objectCount; first += runLength {
 			run = run[:0]
 			for index := first; index < min(first+runLength, objectCount); index++ {
 				buffer = d.appendKey(buffer[:0], newPreloadedID(bucketIndex, index))
@@ -49,7 +75,11 @@ func (d *Dataset) IterateVersions(bucketIndex int) iter.Seq2[*cellindexv1.Object
 			}
 			slices.SortFunc(run, func(a, b object) int { return strings.Compare(a.key, b.key) })
 			for _, next := range run {
-				if !yield(d.newPreloadedVersion(newPreloadedID(bucketIndex, next.index), next.key), nil) {
+				if next.key < keys.GetStart() {
+					continue
+				}
+				if !keys.Contains(next.key) ||
+					!yield(d.newPreloadedVersion(newPreloadedID(bucketIndex, next.index), next.key), nil) {
 					return
 				}
 			}

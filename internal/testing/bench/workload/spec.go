@@ -34,6 +34,7 @@ type Spec struct {
 	ObjectsPerBucket        float64 `yaml:"objects_per_bucket"`
 	BucketsPerAccount       int     `yaml:"buckets_per_account"`
 	VersionedBucketFraction float64 `yaml:"versioned_bucket_fraction"`
+	PartitionCount          int     `yaml:"partition_count"`
 	BucketSizeSkew          float64 `yaml:"bucket_size_skew"`
 	BucketPopularitySkew    float64 `yaml:"bucket_popularity_skew"`
 	KeyPopularitySkew       float64 `yaml:"key_popularity_skew"`
@@ -96,6 +97,7 @@ func (s Spec) validate() error {
 		checkRange("objects_per_bucket", s.ObjectsPerBucket, 1, maxCount),
 		checkRange("buckets_per_account", s.BucketsPerAccount, 1, maxCount),
 		checkRange("versioned_bucket_fraction", s.VersionedBucketFraction, 0, 1),
+		checkRange("partition_count", s.PartitionCount, 1, 10_000),
 		checkRange("bucket_size_skew", s.BucketSizeSkew, 0, maxSkew),
 		checkRange("bucket_popularity_skew", s.BucketPopularitySkew, 0, maxSkew),
 		checkRange("key_popularity_skew", s.KeyPopularitySkew, 0, maxSkew),

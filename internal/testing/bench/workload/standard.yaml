@@ -14,6 +14,9 @@ list_max_keys: 100
 objects_per_bucket: 666.667
 buckets_per_account: 30
 versioned_bucket_fraction: 0.2
+# "bench preload" splits the largest bucket into this many partitions of whole groups, and all
+# generators fill them at the same time. The first field of key_template must be {group} or {index}.
+partition_count: 1
 
 # Zipf exponents; 0 is uniform. The largest bucket is also the most popular.
 bucket_size_skew: 0.8

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
 func TestStandardDatasetShape(t *testing.T) {
@@ -90,4 +92,33 @@ func TestQuarterWorkloadHasItsHotBucket(t *testing.T) {
 	}
 	require.InEpsilon(t, 13_000, callCounts[0], 0.03)
 	require.Less(t, slices.Max(callCounts[1:]), 2000)
+}
+
+func TestPartitionsTogetherHaveEachVersionOnce(t *testing.T) {
+	for _, template := range []string{"a/{group}/{directory}/{hex:16}", "a/{index}"} {
+		spec, err := LoadSpec(StandardName)
+		require.NoError(t, err)
+		spec.KeyTemplate, spec.ObjectsPerBucket, spec.PartitionCount = template, 1e12, 7
+		spec.ObjectsPerDirectory, spec.DirectoriesPerGroup = 5, 2
+		dataset, err := NewDataset(spec, 1403)
+		require.NoError(t, err)
+		listKeys := func(keyRange *cellindexv1.KeyRange) (keys []string) {
+			for version, err := range dataset.IterateVersions(0, keyRange) {
+				require.NoError(t, err)
+				keys = append(keys, version.Key)
+			}
+			return keys
+		}
+
+		allKeys, limits := listKeys(nil), slices.Concat([]string{""}, dataset.ListBoundaries(), []string{""})
+		require.Len(t, allKeys, 1403)
+		var joinedKeys []string
+		for i, end := range limits[1:] {
+			keys := listKeys(&cellindexv1.KeyRange{Start: limits[i], End: end})
+			require.InDelta(t, 200, len(keys), 10)
+			joinedKeys = append(joinedKeys, keys...)
+		}
+		require.Equal(t, allKeys, joinedKeys)
+		require.Equal(t, allKeys[123:777], listKeys(&cellindexv1.KeyRange{Start: allKeys[123], End: allKeys[777]}))
+	}
 }

@@ -26,7 +26,7 @@ type Label struct {
 	HistoryID      uint64
 }
 
-// Store is a data plane that keeps the contract of docs/api.md, and reuses the address that was
+// Store is a data plane that keeps the contract of docs/using/front-end.md, and reuses the address that was
 // freed last. It stores labels and no bytes. The zero value is empty, and safe for concurrent use.
 type Store struct {
 	mutex         sync.Mutex

@@ -34,10 +34,22 @@ const (
 // protectedVersion has a lock that the index has acknowledged.
 type protectedVersion struct {
 	key, id  string
+	writeID  int64
 	location []byte
 	// end is zero for a legal hold.
 	end time.Time
 }
+
+// removal is a way to delete a version.
+type removal int
+
+const (
+	singleDeletion removal = iota
+	batchDeletion
+	// expiry makes the version noncurrent, and deletes it with the conditions of a lifecycle worker.
+	expiry
+	removalCount
+)
 
 // Load is one writer of a bucket with a default retention in governance mode.
 type Load struct {
@@ -103,7 +115,7 @@ func (l *Load) raceLock(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	written.id = response.VersionId
+	written.id, written.writeID = response.VersionId, response.WriteId
 	if object, err := l.getVersion(ctx, written); err == nil {
 		minEndMs := startTime.Add(defaultRetention).UnixMilli() - 1 // The index rounds twice.
 		if endMs := object.Retention.GetRetainUntilMs(); endMs < minEndMs {
@@ -114,10 +126,10 @@ func (l *Load) raceLock(ctx context.Context) {
 		written.end = time.Now().Add(shortRetention)
 	}
 	var deletion sync.WaitGroup
-	isBatch, delay := l.random.IntN(2) == 0, time.Duration(l.random.IntN(2))*time.Millisecond
+	kind, delay := l.chooseRemoval(), time.Duration(l.random.IntN(2))*time.Millisecond
 	deletion.Go(func() {
 		time.Sleep(delay)
-		_ = l.deleteVersion(ctx, written, isBatch) // checkRemovalFails shows whether it has broken the lock.
+		_ = l.deleteVersion(ctx, written, kind) // checkRemovalFails shows whether it has broken the lock.
 	})
 	err = l.lockVersion(ctx, written)
 	deletion.Wait()
@@ -147,17 +159,26 @@ func (l *Load) getVersion(ctx context.Context, target protectedVersion) (*cellin
 	return response.GetObject(), err
 }
 
+func (l *Load) chooseRemoval() removal { return removal(l.random.IntN(int(removalCount))) }
+
 // deleteVersion also succeeds if the version is gone.
-func (l *Load) deleteVersion(ctx context.Context, target protectedVersion, isBatch bool) error {
-	if !isBatch {
+func (l *Load) deleteVersion(ctx context.Context, target protectedVersion, kind removal) error {
+	if kind == singleDeletion {
 		_, err := l.client.DeleteObject(ctx, &cellindexv1.DeleteObjectRequest{
 			Account: Account, Bucket: Bucket, Key: target.key, VersionId: target.id, BypassGovernance: true,
 		})
 		return err
 	}
+	object := &cellindexv1.ObjectIdentifier{Key: target.key, VersionId: target.id}
+	if kind == expiry {
+		marker := &cellindexv1.DeleteObjectRequest{Account: Account, Bucket: Bucket, Key: target.key}
+		if _, err := l.client.DeleteObject(ctx, marker); err != nil {
+			return err
+		}
+		object.IfNoncurrent, object.IfMatchWriteId, object.IfMatchTags = true, &target.writeID, &cellindexv1.TagList{}
+	}
 	response, err := l.client.DeleteObjects(ctx, &cellindexv1.DeleteObjectsRequest{
-		Account: Account, Bucket: Bucket, BypassGovernance: true,
-		Objects: []*cellindexv1.ObjectIdentifier{{Key: target.key, VersionId: target.id}},
+		Account: Account, Bucket: Bucket, BypassGovernance: true, Objects: []*cellindexv1.ObjectIdentifier{object},
 	})
 	if err == nil && response.Results[0].Error != nil {
 		return response.Results[0].Error
@@ -166,8 +187,10 @@ func (l *Load) deleteVersion(ctx context.Context, target protectedVersion, isBat
 }
 
 func (l *Load) checkRemovalFails(ctx context.Context, target protectedVersion) {
-	err := l.deleteVersion(ctx, target, l.random.IntN(2) == 0)
+	err := l.deleteVersion(ctx, target, l.chooseRemoval())
 	switch {
+	case errors.Is(err, cellindexv1.Error_PRECONDITION_FAILED):
+		l.addViolation(target, "failed the conditions of its expiry, which hold: %v", err)
 	case err != nil:
 	case target.end.IsZero():
 		l.addViolation(target, "was deleted under a legal hold")
@@ -195,7 +218,7 @@ func (l *Load) Finish(ctx context.Context) (_ []check.Violation, lockCount int, 
 func (l *Load) auditVersion(ctx context.Context, target protectedVersion) error {
 	if !target.end.IsZero() {
 		concurrent.Sleep(ctx, time.Until(target.end.Add(retentionEndDelay)))
-		err := l.deleteVersion(ctx, target, false)
+		err := l.deleteVersion(ctx, target, l.chooseRemoval())
 		if errors.Is(err, cellindexv1.Error_OBJECT_LOCKED) {
 			l.addViolation(target, "is locked %v after the end of its retention", time.Since(target.end))
 			return nil

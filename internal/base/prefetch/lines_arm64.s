@@ -1,0 +1,27 @@
+#include "textflag.h"
+
+// func loadRange(start, size uintptr)
+TEXT ·loadRange(SB), NOSPLIT, $0-16
+	MOVD start+0(FP), R0
+	MOVD size+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+
+loop:
+	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  loop
+	RET
+
+// func loadList(addresses *uintptr, count int)
+TEXT ·loadList(SB), NOSPLIT, $0-16
+	MOVD addresses+0(FP), R0
+	MOVD count+8(FP), R1
+
+loop:
+	MOVD.P 8(R0), R2
+	PRFM   (R2), PLDL1KEEP
+	SUB    $1, R1
+	CBNZ   R1, loop
+	RET
