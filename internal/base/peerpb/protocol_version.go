@@ -7,11 +7,12 @@ import "strings"
 const (
 	ProtocolV4 uint32 = 4
 	ProtocolV5 uint32 = 5
+	ProtocolV6 uint32 = 6
 
 	// MinProtocol is the oldest version of a node with which this build can share a region.
 	MinProtocol = ProtocolV4
 	// CurrentProtocol is the version of this build.
-	CurrentProtocol = ProtocolV5
+	CurrentProtocol = ProtocolV6
 )
 
 // StoredFormats are the labels of the data of a cell with one protocol version. Each release refuses a label above
@@ -28,6 +29,7 @@ type StoredFormats struct {
 var versions = [...]StoredFormats{
 	{Protocol: ProtocolV4, Directory: 3, Backup: 2},
 	{Protocol: ProtocolV5, Directory: 4, Backup: 3},
+	{Protocol: ProtocolV6, Directory: 5, Backup: 4},
 }
 
 // FindStoredFormats returns the row of protocol, or the nearest one.
