@@ -1435,8 +1435,11 @@ type RestoreBucketRequest struct {
 	AcceptUnverifiedLocations bool `protobuf:"varint,7,opt,name=accept_unverified_locations,json=acceptUnverifiedLocations,proto3" json:"accept_unverified_locations,omitempty"`
 	// Also restore a time whose garbage those states have released.
 	AcceptFreedLocations bool `protobuf:"varint,8,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Also replace the documents, versioning and default retention by those of time. Without it, an existing bucket
+	// keeps its settings, and a deleted one returns without its lifecycle rules.
+	RestoreSettings bool `protobuf:"varint,9,opt,name=restore_settings,json=restoreSettings,proto3" json:"restore_settings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RestoreBucketRequest) Reset() {
@@ -1525,6 +1528,13 @@ func (x *RestoreBucketRequest) GetAcceptFreedLocations() bool {
 	return false
 }
 
+func (x *RestoreBucketRequest) GetRestoreSettings() bool {
+	if x != nil {
+		return x.RestoreSettings
+	}
+	return false
+}
+
 // BucketRestorePlan counts versions and delete markers. One that differs counts as both.
 type BucketRestorePlan struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1535,8 +1545,12 @@ type BucketRestorePlan struct {
 	LockedVersionCount int64 `protobuf:"varint,4,opt,name=locked_version_count,json=lockedVersionCount,proto3" json:"locked_version_count,omitempty"`
 	// Only between nodes: the start of the next partition, if the plan is that of one partition.
 	NextPartitionKey string `protobuf:"bytes,5,opt,name=next_partition_key,json=nextPartitionKey,proto3" json:"next_partition_key,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Each describes a setting that the restore changes.
+	ChangedSettings []string `protobuf:"bytes,6,rep,name=changed_settings,json=changedSettings,proto3" json:"changed_settings,omitempty"`
+	// Each describes a change that only restore_settings would make.
+	OmittedSettings []string `protobuf:"bytes,7,rep,name=omitted_settings,json=omittedSettings,proto3" json:"omitted_settings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BucketRestorePlan) Reset() {
@@ -1602,6 +1616,20 @@ func (x *BucketRestorePlan) GetNextPartitionKey() string {
 		return x.NextPartitionKey
 	}
 	return ""
+}
+
+func (x *BucketRestorePlan) GetChangedSettings() []string {
+	if x != nil {
+		return x.ChangedSettings
+	}
+	return nil
+}
+
+func (x *BucketRestorePlan) GetOmittedSettings() []string {
+	if x != nil {
+		return x.OmittedSettings
+	}
+	return nil
 }
 
 var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
@@ -1726,7 +1754,7 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\":\n" +
 	"\x19AllocateRestoreIDResponse\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x01 \x01(\x03R\trestoreId\"\xc8\x02\n" +
+	"restore_id\x18\x01 \x01(\x03R\trestoreId\"\xf3\x02\n" +
 	"\x14RestoreBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12.\n" +
@@ -1736,13 +1764,16 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x06 \x01(\x03R\trestoreId\x12>\n" +
 	"\x1baccept_unverified_locations\x18\a \x01(\bR\x19acceptUnverifiedLocations\x124\n" +
-	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\"\xf7\x01\n" +
+	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\x12)\n" +
+	"\x10restore_settings\x18\t \x01(\bR\x0frestoreSettings\"\xcd\x02\n" +
 	"\x11BucketRestorePlan\x124\n" +
 	"\x16restored_version_count\x18\x01 \x01(\x03R\x14restoredVersionCount\x122\n" +
 	"\x15removed_version_count\x18\x02 \x01(\x03R\x13removedVersionCount\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\bR\aapplied\x120\n" +
 	"\x14locked_version_count\x18\x04 \x01(\x03R\x12lockedVersionCount\x12,\n" +
-	"\x12next_partition_key\x18\x05 \x01(\tR\x10nextPartitionKey2\xd1\x03\n" +
+	"\x12next_partition_key\x18\x05 \x01(\tR\x10nextPartitionKey\x12)\n" +
+	"\x10changed_settings\x18\x06 \x03(\tR\x0fchangedSettings\x12)\n" +
+	"\x10omitted_settings\x18\a \x03(\tR\x0fomittedSettings2\xd1\x03\n" +
 	"\rBackupService\x12S\n" +
 	"\x0fGetBackupStatus\x12$.cellindex.v1.GetBackupStatusRequest\x1a\x1a.cellindex.v1.BackupStatus\x12^\n" +
 	"\x0fUpdateRetention\x12$.cellindex.v1.UpdateRetentionRequest\x1a%.cellindex.v1.UpdateRetentionResponse\x12O\n" +

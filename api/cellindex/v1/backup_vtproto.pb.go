@@ -483,6 +483,7 @@ func (m *RestoreBucketRequest) CloneVT() *RestoreBucketRequest {
 	r.RestoreId = m.RestoreId
 	r.AcceptUnverifiedLocations = m.AcceptUnverifiedLocations
 	r.AcceptFreedLocations = m.AcceptFreedLocations
+	r.RestoreSettings = m.RestoreSettings
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -504,6 +505,16 @@ func (m *BucketRestorePlan) CloneVT() *BucketRestorePlan {
 	r.Applied = m.Applied
 	r.LockedVersionCount = m.LockedVersionCount
 	r.NextPartitionKey = m.NextPartitionKey
+	if rhs := m.ChangedSettings; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ChangedSettings = tmpContainer
+	}
+	if rhs := m.OmittedSettings; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OmittedSettings = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1205,6 +1216,9 @@ func (this *RestoreBucketRequest) EqualVT(that *RestoreBucketRequest) bool {
 	if this.AcceptFreedLocations != that.AcceptFreedLocations {
 		return false
 	}
+	if this.RestoreSettings != that.RestoreSettings {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1235,6 +1249,24 @@ func (this *BucketRestorePlan) EqualVT(that *BucketRestorePlan) bool {
 	}
 	if this.NextPartitionKey != that.NextPartitionKey {
 		return false
+	}
+	if len(this.ChangedSettings) != len(that.ChangedSettings) {
+		return false
+	}
+	for i, vx := range this.ChangedSettings {
+		vy := that.ChangedSettings[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.OmittedSettings) != len(that.OmittedSettings) {
+		return false
+	}
+	for i, vx := range this.OmittedSettings {
+		vy := that.OmittedSettings[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2661,6 +2693,16 @@ func (m *RestoreBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreSettings {
+		i--
+		if m.RestoreSettings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.AcceptFreedLocations {
 		i--
 		if m.AcceptFreedLocations {
@@ -2762,6 +2804,24 @@ func (m *BucketRestorePlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OmittedSettings) > 0 {
+		for iNdEx := len(m.OmittedSettings) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OmittedSettings[iNdEx])
+			copy(dAtA[i:], m.OmittedSettings[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OmittedSettings[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
+	if len(m.ChangedSettings) > 0 {
+		for iNdEx := len(m.ChangedSettings) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ChangedSettings[iNdEx])
+			copy(dAtA[i:], m.ChangedSettings[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChangedSettings[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if len(m.NextPartitionKey) > 0 {
 		i -= len(m.NextPartitionKey)
@@ -3348,6 +3408,9 @@ func (m *RestoreBucketRequest) SizeVT() (n int) {
 	if m.AcceptFreedLocations {
 		n += 2
 	}
+	if m.RestoreSettings {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3373,6 +3436,18 @@ func (m *BucketRestorePlan) SizeVT() (n int) {
 	l = len(m.NextPartitionKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ChangedSettings) > 0 {
+		for _, s := range m.ChangedSettings {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OmittedSettings) > 0 {
+		for _, s := range m.OmittedSettings {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7056,6 +7131,26 @@ func (m *RestoreBucketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptFreedLocations = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreSettings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoreSettings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7215,6 +7310,70 @@ func (m *BucketRestorePlan) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NextPartitionKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedSettings", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangedSettings = append(m.ChangedSettings, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedSettings", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OmittedSettings = append(m.OmittedSettings, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -601,6 +601,7 @@ type StageRestoreResponse struct {
 	State []byte `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The bucket and time of each restore that lacks its last step in the store.
 	UnfinishedRestores []*v1.RestoreBucketRequest `protobuf:"bytes,2,rep,name=unfinished_restores,json=unfinishedRestores,proto3" json:"unfinished_restores,omitempty"`
+	Partitions         []*StagedPartition         `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -649,6 +650,76 @@ func (x *StageRestoreResponse) GetUnfinishedRestores() []*v1.RestoreBucketReques
 	return nil
 }
 
+func (x *StageRestoreResponse) GetPartitions() []*StagedPartition {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+// StagedPartition is the progress of a restore in one partition of a split bucket.
+type StagedPartition struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartKey string                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// It has only the revision, the names, the existence and the restores.
+	State *BucketState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// The ID of the restore of which the partition has all steps, or 0.
+	AppliedRestoreId int64 `protobuf:"varint,3,opt,name=applied_restore_id,json=appliedRestoreId,proto3" json:"applied_restore_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *StagedPartition) Reset() {
+	*x = StagedPartition{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedPartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedPartition) ProtoMessage() {}
+
+func (x *StagedPartition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedPartition.ProtoReflect.Descriptor instead.
+func (*StagedPartition) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StagedPartition) GetStartKey() string {
+	if x != nil {
+		return x.StartKey
+	}
+	return ""
+}
+
+func (x *StagedPartition) GetState() *BucketState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *StagedPartition) GetAppliedRestoreId() int64 {
+	if x != nil {
+		return x.AppliedRestoreId
+	}
+	return 0
+}
+
 type RestoreBucketInCellRequest struct {
 	state                     protoimpl.MessageState `protogen:"open.v1"`
 	RegionId                  string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
@@ -659,19 +730,24 @@ type RestoreBucketInCellRequest struct {
 	RestoreId                 int64                  `protobuf:"varint,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	AcceptUnverifiedLocations bool                   `protobuf:"varint,7,opt,name=accept_unverified_locations,json=acceptUnverifiedLocations,proto3" json:"accept_unverified_locations,omitempty"`
 	AcceptFreedLocations      bool                   `protobuf:"varint,8,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
+	RestoreSettings           bool                   `protobuf:"varint,12,opt,name=restore_settings,json=restoreSettings,proto3" json:"restore_settings,omitempty"`
 	// The remaining fields are for a split bucket. This one selects the partition.
 	PartitionKey string `protobuf:"bytes,9,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
 	// A result of AllocateRestoreID from after a dry run of every partition. Without it, the first partition only plans.
 	CheckTime int64 `protobuf:"varint,10,opt,name=check_time,json=checkTime,proto3" json:"check_time,omitempty"`
 	// The sum of all partitions' results, with which the first partition ends the restore.
-	FinalResult   *v1.BucketRestorePlan `protobuf:"bytes,11,opt,name=final_result,json=finalResult,proto3" json:"final_result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FinalResult *v1.BucketRestorePlan `protobuf:"bytes,11,opt,name=final_result,json=finalResult,proto3" json:"final_result,omitempty"`
+	// After its plan, the first partition reserves the bucket, and it begins the restore only under that reservation.
+	UsesReservation bool `protobuf:"varint,13,opt,name=uses_reservation,json=usesReservation,proto3" json:"uses_reservation,omitempty"`
+	// Only end the reservation, unless the restore has begun.
+	EndsReservation bool `protobuf:"varint,14,opt,name=ends_reservation,json=endsReservation,proto3" json:"ends_reservation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RestoreBucketInCellRequest) Reset() {
 	*x = RestoreBucketInCellRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +759,7 @@ func (x *RestoreBucketInCellRequest) String() string {
 func (*RestoreBucketInCellRequest) ProtoMessage() {}
 
 func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +772,7 @@ func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketInCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketInCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreBucketInCellRequest) GetRegionId() string {
@@ -755,6 +831,13 @@ func (x *RestoreBucketInCellRequest) GetAcceptFreedLocations() bool {
 	return false
 }
 
+func (x *RestoreBucketInCellRequest) GetRestoreSettings() bool {
+	if x != nil {
+		return x.RestoreSettings
+	}
+	return false
+}
+
 func (x *RestoreBucketInCellRequest) GetPartitionKey() string {
 	if x != nil {
 		return x.PartitionKey
@@ -776,6 +859,20 @@ func (x *RestoreBucketInCellRequest) GetFinalResult() *v1.BucketRestorePlan {
 	return nil
 }
 
+func (x *RestoreBucketInCellRequest) GetUsesReservation() bool {
+	if x != nil {
+		return x.UsesReservation
+	}
+	return false
+}
+
+func (x *RestoreBucketInCellRequest) GetEndsReservation() bool {
+	if x != nil {
+		return x.EndsReservation
+	}
+	return false
+}
+
 // BackupSnapshot is the stored list of the files of a storage.Checkpoint.
 type BackupSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -788,7 +885,7 @@ type BackupSnapshot struct {
 
 func (x *BackupSnapshot) Reset() {
 	*x = BackupSnapshot{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +897,7 @@ func (x *BackupSnapshot) String() string {
 func (*BackupSnapshot) ProtoMessage() {}
 
 func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +910,7 @@ func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupSnapshot) GetFiles() []*BackupSnapshot_File {
@@ -846,7 +943,7 @@ type BackupSegment struct {
 
 func (x *BackupSegment) Reset() {
 	*x = BackupSegment{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +955,7 @@ func (x *BackupSegment) String() string {
 func (*BackupSegment) ProtoMessage() {}
 
 func (x *BackupSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +968,7 @@ func (x *BackupSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSegment.ProtoReflect.Descriptor instead.
 func (*BackupSegment) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupSegment) GetFirstIndex() uint64 {
@@ -920,7 +1017,7 @@ type BackupWriters_Writer struct {
 
 func (x *BackupWriters_Writer) Reset() {
 	*x = BackupWriters_Writer{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1029,7 @@ func (x *BackupWriters_Writer) String() string {
 func (*BackupWriters_Writer) ProtoMessage() {}
 
 func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1100,7 @@ type BackupSnapshot_File struct {
 
 func (x *BackupSnapshot_File) Reset() {
 	*x = BackupSnapshot_File{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1112,7 @@ func (x *BackupSnapshot_File) String() string {
 func (*BackupSnapshot_File) ProtoMessage() {}
 
 func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1125,7 @@ func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot_File.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot_File) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *BackupSnapshot_File) GetName() string {
@@ -1063,7 +1160,7 @@ var File_internal_base_peerpb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\n" +
-	"!internal/base/peerpb/backup.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a(internal/base/peerpb/release_limit.proto\"\xad\x01\n" +
+	"!internal/base/peerpb/backup.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a*internal/base/peerpb/partition_state.proto\x1a(internal/base/peerpb/release_limit.proto\"\xad\x01\n" +
 	"\x13SetRetentionRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12;\n" +
@@ -1125,10 +1222,17 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\tR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12 \n" +
-	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\"\x81\x01\n" +
+	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\"\xc5\x01\n" +
 	"\x14StageRestoreResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12S\n" +
-	"\x13unfinished_restores\x18\x02 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\"\xd9\x03\n" +
+	"\x13unfinished_restores\x18\x02 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\x12B\n" +
+	"\n" +
+	"partitions\x18\x03 \x03(\v2\".cellindex.peer.v1.StagedPartitionR\n" +
+	"partitions\"\x92\x01\n" +
+	"\x0fStagedPartition\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\tR\bstartKey\x124\n" +
+	"\x05state\x18\x02 \x01(\v2\x1e.cellindex.peer.v1.BucketStateR\x05state\x12,\n" +
+	"\x12applied_restore_id\x18\x03 \x01(\x03R\x10appliedRestoreId\"\xda\x04\n" +
 	"\x1aRestoreBucketInCellRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12\x1f\n" +
@@ -1139,12 +1243,15 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x06 \x01(\x03R\trestoreId\x12>\n" +
 	"\x1baccept_unverified_locations\x18\a \x01(\bR\x19acceptUnverifiedLocations\x124\n" +
-	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\x12#\n" +
+	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\x12)\n" +
+	"\x10restore_settings\x18\f \x01(\bR\x0frestoreSettings\x12#\n" +
 	"\rpartition_key\x18\t \x01(\tR\fpartitionKey\x12\x1d\n" +
 	"\n" +
 	"check_time\x18\n" +
 	" \x01(\x03R\tcheckTime\x12B\n" +
-	"\ffinal_result\x18\v \x01(\v2\x1f.cellindex.v1.BucketRestorePlanR\vfinalResult\"\xd9\x01\n" +
+	"\ffinal_result\x18\v \x01(\v2\x1f.cellindex.v1.BucketRestorePlanR\vfinalResult\x12)\n" +
+	"\x10uses_reservation\x18\r \x01(\bR\x0fusesReservation\x12)\n" +
+	"\x10ends_reservation\x18\x0e \x01(\bR\x0fendsReservation\"\xd9\x01\n" +
 	"\x0eBackupSnapshot\x12<\n" +
 	"\x05files\x18\x01 \x03(\v2&.cellindex.peer.v1.BackupSnapshot.FileR\x05files\x12)\n" +
 	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\x1a^\n" +
@@ -1180,7 +1287,7 @@ func file_internal_base_peerpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_backup_proto_rawDescData
 }
 
-var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),          // 0: cellindex.peer.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),         // 1: cellindex.peer.v1.SetRetentionResponse
@@ -1192,54 +1299,58 @@ var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*PendingRestoreHolds)(nil),          // 7: cellindex.peer.v1.PendingRestoreHolds
 	(*RestorePoint)(nil),                 // 8: cellindex.peer.v1.RestorePoint
 	(*StageRestoreResponse)(nil),         // 9: cellindex.peer.v1.StageRestoreResponse
-	(*RestoreBucketInCellRequest)(nil),   // 10: cellindex.peer.v1.RestoreBucketInCellRequest
-	(*BackupSnapshot)(nil),               // 11: cellindex.peer.v1.BackupSnapshot
-	(*BackupSegment)(nil),                // 12: cellindex.peer.v1.BackupSegment
-	(*BackupWriters_Writer)(nil),         // 13: cellindex.peer.v1.BackupWriters.Writer
-	nil,                                  // 14: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
-	nil,                                  // 15: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	nil,                                  // 16: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	(*BackupSnapshot_File)(nil),          // 17: cellindex.peer.v1.BackupSnapshot.File
-	(*v1.RetentionSettings)(nil),         // 18: cellindex.v1.RetentionSettings
-	(*v1.RestoreBucketRequest)(nil),      // 19: cellindex.v1.RestoreBucketRequest
-	(*timestamppb.Timestamp)(nil),        // 20: google.protobuf.Timestamp
-	(*v1.BucketRestorePlan)(nil),         // 21: cellindex.v1.BucketRestorePlan
-	(*GrantReleaseLimitsRequest)(nil),    // 22: cellindex.peer.v1.GrantReleaseLimitsRequest
-	(*GrantReleaseLimitsResponse)(nil),   // 23: cellindex.peer.v1.GrantReleaseLimitsResponse
-	(*v1.AllocateRestoreIDResponse)(nil), // 24: cellindex.v1.AllocateRestoreIDResponse
+	(*StagedPartition)(nil),              // 10: cellindex.peer.v1.StagedPartition
+	(*RestoreBucketInCellRequest)(nil),   // 11: cellindex.peer.v1.RestoreBucketInCellRequest
+	(*BackupSnapshot)(nil),               // 12: cellindex.peer.v1.BackupSnapshot
+	(*BackupSegment)(nil),                // 13: cellindex.peer.v1.BackupSegment
+	(*BackupWriters_Writer)(nil),         // 14: cellindex.peer.v1.BackupWriters.Writer
+	nil,                                  // 15: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	nil,                                  // 16: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	nil,                                  // 17: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
+	(*BackupSnapshot_File)(nil),          // 18: cellindex.peer.v1.BackupSnapshot.File
+	(*v1.RetentionSettings)(nil),         // 19: cellindex.v1.RetentionSettings
+	(*v1.RestoreBucketRequest)(nil),      // 20: cellindex.v1.RestoreBucketRequest
+	(*BucketState)(nil),                  // 21: cellindex.peer.v1.BucketState
+	(*timestamppb.Timestamp)(nil),        // 22: google.protobuf.Timestamp
+	(*v1.BucketRestorePlan)(nil),         // 23: cellindex.v1.BucketRestorePlan
+	(*GrantReleaseLimitsRequest)(nil),    // 24: cellindex.peer.v1.GrantReleaseLimitsRequest
+	(*GrantReleaseLimitsResponse)(nil),   // 25: cellindex.peer.v1.GrantReleaseLimitsResponse
+	(*v1.AllocateRestoreIDResponse)(nil), // 26: cellindex.v1.AllocateRestoreIDResponse
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
-	18, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
-	18, // 1: cellindex.peer.v1.SetRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
+	19, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
+	19, // 1: cellindex.peer.v1.SetRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
 	2,  // 2: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
-	13, // 3: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
-	14, // 4: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
-	16, // 5: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	19, // 6: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	20, // 7: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
-	21, // 8: cellindex.peer.v1.RestoreBucketInCellRequest.final_result:type_name -> cellindex.v1.BucketRestorePlan
-	17, // 9: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	15, // 10: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	19, // 11: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
-	0,  // 12: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	22, // 13: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:input_type -> cellindex.peer.v1.GrantReleaseLimitsRequest
-	2,  // 14: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
-	4,  // 15: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
-	8,  // 16: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	10, // 17: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	10, // 18: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	1,  // 19: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	23, // 20: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:output_type -> cellindex.peer.v1.GrantReleaseLimitsResponse
-	3,  // 21: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
-	5,  // 22: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	9,  // 23: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	21, // 24: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	24, // 25: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 3: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
+	15, // 4: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	17, // 5: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
+	20, // 6: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	10, // 7: cellindex.peer.v1.StageRestoreResponse.partitions:type_name -> cellindex.peer.v1.StagedPartition
+	21, // 8: cellindex.peer.v1.StagedPartition.state:type_name -> cellindex.peer.v1.BucketState
+	22, // 9: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
+	23, // 10: cellindex.peer.v1.RestoreBucketInCellRequest.final_result:type_name -> cellindex.v1.BucketRestorePlan
+	18, // 11: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
+	16, // 12: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	20, // 13: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
+	0,  // 14: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
+	24, // 15: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:input_type -> cellindex.peer.v1.GrantReleaseLimitsRequest
+	2,  // 16: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
+	4,  // 17: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	8,  // 18: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	11, // 19: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	11, // 20: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	1,  // 21: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	25, // 22: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:output_type -> cellindex.peer.v1.GrantReleaseLimitsResponse
+	3,  // 23: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
+	5,  // 24: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	9,  // 25: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	23, // 26: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	26, // 27: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_backup_proto_init() }
@@ -1247,6 +1358,7 @@ func file_internal_base_peerpb_backup_proto_init() {
 	if File_internal_base_peerpb_backup_proto != nil {
 		return
 	}
+	file_internal_base_peerpb_partition_state_proto_init()
 	file_internal_base_peerpb_release_limit_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1254,7 +1366,7 @@ func file_internal_base_peerpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_backup_proto_rawDesc), len(file_internal_base_peerpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,8 +46,12 @@ type BucketState struct {
 	// Set from the first step of a bucket restore to its last. The time is in Unix nanoseconds.
 	RestoreId         int64 `protobuf:"varint,20,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	RestoreTargetTime int64 `protobuf:"varint,21,opt,name=restore_target_time,json=restoreTargetTime,proto3" json:"restore_target_time,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The restore that is checking the partitions, and has changed nothing yet.
+	ReservedRestore *RestoreReference `protobuf:"bytes,22,opt,name=reserved_restore,json=reservedRestore,proto3" json:"reserved_restore,omitempty"`
+	// The last restore of which all partitions have had all steps.
+	FinishedRestore *RestoreReference `protobuf:"bytes,23,opt,name=finished_restore,json=finishedRestore,proto3" json:"finished_restore,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BucketState) Reset() {
@@ -185,6 +189,83 @@ func (x *BucketState) GetRestoreTargetTime() int64 {
 	return 0
 }
 
+func (x *BucketState) GetReservedRestore() *RestoreReference {
+	if x != nil {
+		return x.ReservedRestore
+	}
+	return nil
+}
+
+func (x *BucketState) GetFinishedRestore() *RestoreReference {
+	if x != nil {
+		return x.FinishedRestore
+	}
+	return nil
+}
+
+// RestoreReference identifies a bucket restore.
+type RestoreReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// In Unix nanoseconds.
+	TargetTime int64 `protobuf:"varint,2,opt,name=target_time,json=targetTime,proto3" json:"target_time,omitempty"`
+	// A finished restore is in all states with a higher revision than this.
+	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreReference) Reset() {
+	*x = RestoreReference{}
+	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreReference) ProtoMessage() {}
+
+func (x *RestoreReference) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreReference.ProtoReflect.Descriptor instead.
+func (*RestoreReference) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_partition_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RestoreReference) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RestoreReference) GetTargetTime() int64 {
+	if x != nil {
+		return x.TargetTime
+	}
+	return 0
+}
+
+func (x *RestoreReference) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type ImportState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -198,7 +279,7 @@ type ImportState struct {
 
 func (x *ImportState) Reset() {
 	*x = ImportState{}
-	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[1]
+	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +291,7 @@ func (x *ImportState) String() string {
 func (*ImportState) ProtoMessage() {}
 
 func (x *ImportState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[1]
+	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +304,7 @@ func (x *ImportState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportState.ProtoReflect.Descriptor instead.
 func (*ImportState) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_partition_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_peerpb_partition_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ImportState) GetId() string {
@@ -273,7 +354,7 @@ type BucketStateResult struct {
 
 func (x *BucketStateResult) Reset() {
 	*x = BucketStateResult{}
-	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +366,7 @@ func (x *BucketStateResult) String() string {
 func (*BucketStateResult) ProtoMessage() {}
 
 func (x *BucketStateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +379,7 @@ func (x *BucketStateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketStateResult.ProtoReflect.Descriptor instead.
 func (*BucketStateResult) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_partition_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_peerpb_partition_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BucketStateResult) GetState() *BucketState {
@@ -347,7 +428,7 @@ var File_internal_base_peerpb_partition_state_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_partition_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/base/peerpb/partition_state.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/bucket.proto\"\xcf\x04\n" +
+	"*internal/base/peerpb/partition_state.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/bucket.proto\"\xef\x05\n" +
 	"\vBucketState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
@@ -368,7 +449,14 @@ const file_internal_base_peerpb_partition_state_proto_rawDesc = "" +
 	"\x11identifier_offset\x18\v \x01(\x04R\x10identifierOffset\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x14 \x01(\x03R\trestoreId\x12.\n" +
-	"\x13restore_target_time\x18\x15 \x01(\x03R\x11restoreTargetTime\"\xa2\x01\n" +
+	"\x13restore_target_time\x18\x15 \x01(\x03R\x11restoreTargetTime\x12N\n" +
+	"\x10reserved_restore\x18\x16 \x01(\v2#.cellindex.peer.v1.RestoreReferenceR\x0freservedRestore\x12N\n" +
+	"\x10finished_restore\x18\x17 \x01(\v2#.cellindex.peer.v1.RestoreReferenceR\x0ffinishedRestore\"_\n" +
+	"\x10RestoreReference\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1f\n" +
+	"\vtarget_time\x18\x02 \x01(\x03R\n" +
+	"targetTime\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\xa2\x01\n" +
 	"\vImportState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12?\n" +
 	"\n" +
@@ -399,24 +487,27 @@ func file_internal_base_peerpb_partition_state_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_partition_state_proto_rawDescData
 }
 
-var file_internal_base_peerpb_partition_state_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_base_peerpb_partition_state_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_base_peerpb_partition_state_proto_goTypes = []any{
 	(*BucketState)(nil),            // 0: cellindex.peer.v1.BucketState
-	(*ImportState)(nil),            // 1: cellindex.peer.v1.ImportState
-	(*BucketStateResult)(nil),      // 2: cellindex.peer.v1.BucketStateResult
-	(*v1.BucketConfiguration)(nil), // 3: cellindex.v1.BucketConfiguration
-	(v1.Bucket_Versioning)(0),      // 4: cellindex.v1.Bucket.Versioning
+	(*RestoreReference)(nil),       // 1: cellindex.peer.v1.RestoreReference
+	(*ImportState)(nil),            // 2: cellindex.peer.v1.ImportState
+	(*BucketStateResult)(nil),      // 3: cellindex.peer.v1.BucketStateResult
+	(*v1.BucketConfiguration)(nil), // 4: cellindex.v1.BucketConfiguration
+	(v1.Bucket_Versioning)(0),      // 5: cellindex.v1.Bucket.Versioning
 }
 var file_internal_base_peerpb_partition_state_proto_depIdxs = []int32{
-	3, // 0: cellindex.peer.v1.BucketState.configuration:type_name -> cellindex.v1.BucketConfiguration
-	1, // 1: cellindex.peer.v1.BucketState.last_import:type_name -> cellindex.peer.v1.ImportState
-	4, // 2: cellindex.peer.v1.ImportState.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	0, // 3: cellindex.peer.v1.BucketStateResult.state:type_name -> cellindex.peer.v1.BucketState
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 0: cellindex.peer.v1.BucketState.configuration:type_name -> cellindex.v1.BucketConfiguration
+	2, // 1: cellindex.peer.v1.BucketState.last_import:type_name -> cellindex.peer.v1.ImportState
+	1, // 2: cellindex.peer.v1.BucketState.reserved_restore:type_name -> cellindex.peer.v1.RestoreReference
+	1, // 3: cellindex.peer.v1.BucketState.finished_restore:type_name -> cellindex.peer.v1.RestoreReference
+	5, // 4: cellindex.peer.v1.ImportState.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	0, // 5: cellindex.peer.v1.BucketStateResult.state:type_name -> cellindex.peer.v1.BucketState
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_partition_state_proto_init() }
@@ -424,14 +515,14 @@ func file_internal_base_peerpb_partition_state_proto_init() {
 	if File_internal_base_peerpb_partition_state_proto != nil {
 		return
 	}
-	file_internal_base_peerpb_partition_state_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_base_peerpb_partition_state_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_partition_state_proto_rawDesc), len(file_internal_base_peerpb_partition_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
