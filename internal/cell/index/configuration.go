@@ -58,7 +58,7 @@ func (b *bucketWriter) updateConfiguration(update configurationUpdate) error {
 // writeConfiguration stores no record for revision 0, whose only setting is in the bucketRecord.
 func (b *bucketWriter) writeConfiguration(next *cellindexv1.BucketConfiguration) error {
 	if b.isStandby() && next.Standby == nil {
-		b.promotionTime = b.changeTime
+		b.dateRoleChange()
 	}
 	b.copySettings(next)
 	b.modified = true

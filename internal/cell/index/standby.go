@@ -18,6 +18,8 @@ import (
 
 const (
 	replicationProtocolVersion = peerpb.ProtocolV5
+	// roleProtocolVersion is the first with handovers, and with the role of each upload.
+	roleProtocolVersion = peerpb.ProtocolV6
 
 	maxStandbySourceSize = 256
 	maxCheckpointSize    = 1 << 20
@@ -34,22 +36,64 @@ type standbyFields struct {
 	standbyWriterID uint64
 	// demotionCount counts how often the bucket name has become a standby. It is part of the peerpb.BucketState.
 	demotionCount uint64
-	// promotionTime is the span time of the last change of role that the partition has seen, or 0.
+	// promotionTime is the span time of the last change of role that the partition has seen from
+	// roleProtocolVersion on, or 0. It and firstUploadRole are stored only if it is not 0.
 	promotionTime time.Duration
+	// firstUploadRole is the result of getFirstUploadRole.
+	firstUploadRole uint64
 	// withholdsGarbage is a copy from the configuration.
 	withholdsGarbage bool
 	// FetchGarbage drops the chunks up to lastDisownedChunk, also after a promotion.
 	lastDisownedChunk sequence
 }
 
+// These flags share a byte of the standbyFields.
+const (
+	withholdsGarbageFlag = 1 << 0
+	promotionTimeFlag    = 1 << 1
+)
+
+// countRoleChanges returns the stored form of demotionCount, which includes the promotions.
+func (f *standbyFields) countRoleChanges() uint64 {
+	if f.isStandby() && f.demotionCount > 0 {
+		return 2*f.demotionCount - 1
+	}
+	return 2 * f.demotionCount
+}
+
 func (f *standbyFields) encode(buffer []byte) []byte {
-	buffer = appendInteger(appendInteger(appendInteger(buffer, f.standbyWriterID), f.demotionCount), f.promotionTime)
-	return appendInteger(append(buffer, selectFlag(f.withholdsGarbage, 1)), f.lastDisownedChunk)
+	buffer = appendInteger(appendInteger(buffer, f.standbyWriterID), f.countRoleChanges())
+	flags := selectFlag(f.withholdsGarbage, withholdsGarbageFlag) | selectFlag(f.promotionTime != 0, promotionTimeFlag)
+	if buffer = appendInteger(append(buffer, flags), f.lastDisownedChunk); f.promotionTime != 0 {
+		buffer = appendInteger(appendInteger(buffer, f.promotionTime), f.firstUploadRole)
+	}
+	return buffer
 }
 
 func (d *decoder) readStandbyFields() standbyFields {
-	return standbyFields{
-		d.readUnsigned(), d.readUnsigned(), time.Duration(d.readInteger()), d.readByte() != 0, d.readSequence(),
+	f := standbyFields{standbyWriterID: d.readUnsigned(), demotionCount: (d.readUnsigned() + 1) / 2}
+	flags := d.readByte()
+	f.withholdsGarbage, f.lastDisownedChunk = flags&withholdsGarbageFlag != 0, d.readSequence()
+	if flags&promotionTimeFlag != 0 {
+		f.promotionTime, f.firstUploadRole = time.Duration(d.readInteger()), d.readUnsigned()
+	}
+	return f
+}
+
+// getFirstUploadRole returns the demotion count under which the uploads that store none have begun.
+func (f *standbyFields) getFirstUploadRole() uint64 {
+	if f.promotionTime == 0 {
+		return f.countRoleChanges() / 2
+	}
+	return f.firstUploadRole
+}
+
+// addRoleChanges combines the fields of two merged partitions that record their changes of role.
+func (f *standbyFields) addRoleChanges(other *standbyFields) {
+	firstUploadRole := max(f.getFirstUploadRole(), other.getFirstUploadRole())
+	f.demotionCount = max(f.demotionCount, other.demotionCount)
+	if f.promotionTime = max(f.promotionTime, other.promotionTime); f.promotionTime != 0 {
+		f.firstUploadRole = firstUploadRole
 	}
 }
 
@@ -67,7 +111,25 @@ func (r *bucketRecord) copyStandby(next *cellindexv1.BucketStandby) {
 // setDemotionCount also dates a promotion, which a partition that has missed the demotion does not notice.
 func (b *bucketWriter) setDemotionCount(count uint64) {
 	if count != b.demotionCount {
-		b.demotionCount, b.promotionTime, b.modified = count, b.changeTime, true
+		b.dateRoleChange()
+		b.demotionCount, b.modified = count, true
+	}
+}
+
+// adoptDemotionCount precedes the adoption of the configuration. A node of protocol version 5 sends no count.
+func (b *bucketWriter) adoptDemotionCount(received *peerpb.BucketState) {
+	switch {
+	case received.DemotionCount != 0:
+		b.setDemotionCount(received.DemotionCount)
+	case !b.isStandby() && received.Configuration.GetStandby() != nil:
+		b.setDemotionCount(b.demotionCount + 1)
+	}
+}
+
+// dateRoleChange precedes each change of the role or the demotion count.
+func (b *bucketWriter) dateRoleChange() {
+	if b.protocolVersion >= roleProtocolVersion {
+		b.firstUploadRole, b.promotionTime = b.getFirstUploadRole(), max(b.changeTime, 1)
 	}
 }
 
