@@ -225,6 +225,7 @@ func TestLocksSurviveRestoresByALeaderWhoseClockIsAYearAhead(t *testing.T) {
 	Run(t, Config{Seed: *firstSeed}, func(t *testing.T, region *Region) {
 		run := enableBackup(region)
 		load := startLockLoad(region)
+		load.ExpectRestores()
 		restoreClock := region.WaitForVoters(faultedCell)[0].StepClock(year)
 		requireRestoreKeepsLocks(region, prepareLockRestore(year))
 		// The clock of the next leader does not show that time, so it can refuse to continue.
@@ -238,6 +239,7 @@ func TestLocksSurviveRacingRestoresFailoversAndTheLossOfEveryReplica(t *testing.
 	Run(t, Config{CellCount: 2}, func(t *testing.T, region *Region) {
 		run := enableBackup(region)
 		load := startLockLoad(region)
+		load.ExpectRestores()
 		for round := range 4 {
 			if round == 2 {
 				_, err := cellindexv1.NewAdminServiceClient(region.ConnectToControl()).StartOperation(t.Context(),

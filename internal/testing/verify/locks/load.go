@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -58,6 +59,8 @@ type Load struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
+	expectsRestores atomic.Bool
+
 	roundNumber int
 	protected   []protectedVersion
 	violations  []check.Violation
@@ -89,6 +92,9 @@ func Start(ctx context.Context, connected *client.Client, seed uint64) (*Load, e
 	})
 	return l, nil
 }
+
+// ExpectRestores accepts from now on that a delete marker disappears, as in a restore of the bucket.
+func (l *Load) ExpectRestores() { l.expectsRestores.Store(true) }
 
 // Stop may be called repeatedly.
 func (l *Load) Stop() {
@@ -169,14 +175,13 @@ func (l *Load) deleteVersion(ctx context.Context, target protectedVersion, kind 
 		})
 		return err
 	}
-	object := &cellindexv1.ObjectIdentifier{Key: target.key, VersionId: target.id}
 	if kind == expiry {
-		marker := &cellindexv1.DeleteObjectRequest{Account: Account, Bucket: Bucket, Key: target.key}
-		if _, err := l.client.DeleteObject(ctx, marker); err != nil {
-			return err
-		}
-		object.IfNoncurrent, object.IfMatchWriteId, object.IfMatchTags = true, &target.writeID, &cellindexv1.TagList{}
+		return l.expireVersion(ctx, target)
 	}
+	return l.deleteInBatch(ctx, &cellindexv1.ObjectIdentifier{Key: target.key, VersionId: target.id})
+}
+
+func (l *Load) deleteInBatch(ctx context.Context, object *cellindexv1.ObjectIdentifier) error {
 	response, err := l.client.DeleteObjects(ctx, &cellindexv1.DeleteObjectsRequest{
 		Account: Account, Bucket: Bucket, BypassGovernance: true, Objects: []*cellindexv1.ObjectIdentifier{object},
 	})
@@ -184,6 +189,28 @@ func (l *Load) deleteVersion(ctx context.Context, target protectedVersion, kind 
 		return response.Results[0].Error
 	}
 	return err
+}
+
+// expireVersion repeats its calls if a restore has removed the delete marker, which makes target current again.
+func (l *Load) expireVersion(ctx context.Context, target protectedVersion) error {
+	for {
+		marker, err := l.client.DeleteObject(ctx,
+			&cellindexv1.DeleteObjectRequest{Account: Account, Bucket: Bucket, Key: target.key})
+		if err != nil {
+			return err
+		}
+		err = l.deleteInBatch(ctx, &cellindexv1.ObjectIdentifier{
+			Key: target.key, VersionId: target.id,
+			IfNoncurrent: true, IfMatchWriteId: &target.writeID, IfMatchTags: &cellindexv1.TagList{},
+		})
+		if !l.expectsRestores.Load() || !errors.Is(err, cellindexv1.Error_PRECONDITION_FAILED) {
+			return err
+		}
+		_, markerErr := l.getVersion(context.WithoutCancel(ctx), protectedVersion{key: target.key, id: marker.VersionId})
+		if !errors.Is(markerErr, cellindexv1.Error_NO_SUCH_VERSION) {
+			return err
+		}
+	}
 }
 
 func (l *Load) checkRemovalFails(ctx context.Context, target protectedVersion) {
