@@ -144,6 +144,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 | [operator-limits](operator-limits.md) | Bounding what one command or setting can do | |
 | [client-view](client-view.md) | Showing what clients experience, and rate limits | |
 | [upgrade-floor](upgrade-floor.md) | Refusing nodes below protocol version 4 on every connection, although the previous release declares no version | |
+| [protocol-6](protocol-6.md) | Protocol version 6, and what remains of version 4 | |
 | [zones](zones.md) | Racks and zones as one concept; getting zones into a running region; the layout that `init` refuses | |
 | [replica-host-parts](replica-host-parts.md) | Splitting the replica host by job | |
 | [background-budget](background-budget.md) | One budget for background work | |

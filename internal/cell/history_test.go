@@ -112,7 +112,7 @@ func (f *fixture) startRecoveredTransfer(t *testing.T, destinationProtocol uint3
 
 func TestMoveKeepsTheHistory(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
-		m := f.startRecoveredTransfer(t, peerpb.ProtocolV5)
+		m := f.startRecoveredTransfer(t, peerpb.CurrentProtocol)
 		put := m.source.repeatWithDeadline(m.source.newPut(bucketKey, "a"), time.Minute)
 		require.NotZero(t, put.Request.HistoryID())
 		m.fenceSource()

@@ -120,7 +120,7 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	l.load.getOwnership = l.applied.Load
 	l.needsTimeJump = isRecovering
 	lacksResumeTime := protocolVersion < peerpb.ProtocolV4 && state.RestoreResumeTimes(logged.time) != state
-	l.isRecovering.Store(isRecovering || lacksResumeTime || !c.SupportsProtocol(peerpb.MinProtocol))
+	l.isRecovering.Store(isRecovering || lacksResumeTime || !c.SupportsProtocol(peerpb.MinCellProtocol))
 	l.leaderParts = newLeaderParts(l, &settings, logged.time)
 	l.entry.retention = l.Retention
 	l.loggedTime.Store(int64(logged.time))

@@ -60,10 +60,10 @@ func (e *entry) migrateState(transaction kv.Transaction, version uint32) error {
 	return nil
 }
 
-// raiseToMinProtocol returns once the descriptor has peerpb.MinProtocol, or the term has ended. It waits for no
-// member, because a node below that version receives no entry.
+// raiseToMinProtocol returns once the descriptor has peerpb.MinCellProtocol, or the term has ended. It waits for
+// no member, because a node below that version receives no entry.
 func (l *Leader) raiseToMinProtocol() error {
-	getVersion := func(string) uint32 { return peerpb.MinProtocol }
+	getVersion := func(string) uint32 { return peerpb.MinCellProtocol }
 	for l.getReplica().RaiseProtocol(l.term, getVersion) != nil {
 		if !concurrent.Sleep(l.term, raiseRetryInterval) {
 			return l.term.Err()

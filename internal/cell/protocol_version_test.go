@@ -26,7 +26,7 @@ func TestFirstLeaderMigratesAStateOfProtocolV3BeforeItServes(t *testing.T) {
 
 		f := startIncarnation(t, celltest.Options{ID: 1, ProtocolVersion: peerpb.ProtocolV4 - 1, ExtraEffects: effects})
 		leader := f.WaitForLeader()
-		require.Equal(t, peerpb.MinProtocol, leader.Replica().Descriptor().ProtocolVersion)
+		require.Equal(t, peerpb.MinCellProtocol, leader.Replica().Descriptor().ProtocolVersion)
 		view := leader.Store().NewView()
 		defer view.Close()
 		contents, err := kv.ReadKeyspaces(view, cell.OwnershipKeyspaces)

@@ -21,7 +21,7 @@ func (e *entry) resumeSpans(previous, next *ownership.State) *ownership.State {
 }
 
 // finishRecovery resumes all spans of a new incarnation, which answers no call as a leader until then.
-// It also migrates a cell that has stopped below peerpb.MinProtocol.
+// It also migrates a cell that has stopped below peerpb.MinCellProtocol.
 func (l *Leader) finishRecovery() error {
 	if !l.isRecovering.Load() {
 		return nil

@@ -109,7 +109,7 @@ func (c *bulkCommand) explainRefusedInput(refusal error) error {
 		fmt.Errorf("import of %s refused. Nothing was changed.\n%w", c.formatBucket(), refusal))
 }
 
-// importSource makes the calls for a split bucket only if it is one, because a node of protocol version 4 lacks them.
+// importSource makes the calls for a split bucket only if it is one.
 func (c *bulkCommand) importSource(
 	ctx context.Context,
 	source client.ImportSource,

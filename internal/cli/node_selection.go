@@ -44,28 +44,9 @@ func selectNodes(
 		if len(selector.Nodes)+len(racks)+len(zones) == 0 {
 			return withExitCode(exitUsage, errors.New("no node is selected, expected"+nodeSelectionUsage))
 		}
-		if len(zones) > 0 {
-			if err := checkRegionHasZones(command.Context(), env); err != nil {
-				return err
-			}
-		}
 		return run(command.Context(), selector)
 	}
 	return command
-}
-
-// checkRegionHasZones excludes a control leader of protocol version 4, which would drop the zones of a
-// selector and accept its other nodes. A map has zones only once no node has that version.
-func checkRegionHasZones(ctx context.Context, env *environment) error {
-	regionClient, err := env.newClient(ctx)
-	if err != nil {
-		return err
-	}
-	defer regionClient.Close()
-	if !routing.MustParseMap(regionClient.Map()).HasZones() {
-		return errors.New("the region has no zones until every node runs with --zone: select nodes or racks instead")
-	}
-	return nil
 }
 
 func readNodeList(ctx context.Context, env *environment, path string) ([]string, error) {

@@ -43,7 +43,7 @@ func planAndApply(
 	if err != nil {
 		return nil, err
 	}
-	if plan.ProtocolVersion < peerpb.ProtocolV5 {
+	if plan.ProtocolVersion < peerpb.CurrentProtocol {
 		return nil, grpcstatus.Error(codes.FailedPrecondition, "a node of an earlier release has planned it: "+
 			"use an upgraded endpoint for 'cell recover', and upgrade the control cell's nodes for the other commands")
 	}

@@ -44,12 +44,6 @@ func (p *partitioner) startOperation(ctx context.Context, operation *cellindexv1
 }
 
 func (p *partitioner) checkSplit(ctx context.Context, operation *cellindexv1.Operation) error {
-	for name, report := range p.reports {
-		if report.ProtocolVersion < peerpb.ProtocolV5 {
-			return newRefusal(fmt.Sprintf("%s has protocol version %d; finish the upgrade first",
-				name, report.ProtocolVersion), nil)
-		}
-	}
 	boundary := p.getBoundary(operation)
 	candidates := []routing.Route{p.routingMap.FindPartition(boundary)}
 	if operation.Boundary == "" {

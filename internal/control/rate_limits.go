@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -24,11 +23,6 @@ func (c *Controller) SetRateLimit(ctx context.Context, limit *cellindexv1.RateLi
 		return nil, err
 	}
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.RateLimits, error) {
-		// An older node would apply the default to the calls that have no account, such as those of the collector.
-		if limit.Account == "" && limit.CallsPerSecond > 0 && !l.isRegionUpgraded() {
-			return nil, newRefusal(fmt.Sprintf(
-				"a default limit requires that every node answers with protocol version %d", peerpb.ProtocolV5), nil)
-		}
 		limits := replaceRateLimit(l.state.RateLimits, limit)
 		if len(limits) > maxRateLimitCount {
 			return nil, grpcstatus.Errorf(codes.InvalidArgument,

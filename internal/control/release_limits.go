@@ -36,22 +36,8 @@ func readReleaseRecord(reader kv.Reader, id routing.CellID) (*peerpb.ReleaseReco
 
 type releaseGrant = peerpb.GrantReleaseLimitsRequest_Grant
 
-// isRegionUpgraded is false while a node is unreachable, unless a cell has learned the result earlier.
-func (r *region) isRegionUpgraded() bool {
-	hasLearned := func(observed *status.CellView) bool {
-		return observed.Leader.GetCell().GetReleaseLimit().GetCommitted().GetIsRegionUpgraded()
-	}
-	if slices.ContainsFunc(r.listDataCells(), hasLearned) {
-		return true
-	}
-	return !slices.ContainsFunc(r.routingMap.Nodes(), func(node routing.Node) bool {
-		return r.reports[node.Name].GetProtocolVersion() < peerpb.ProtocolV5
-	})
-}
-
 // grantReleaseLimits commits the requested limits in one entry, and makes one call to the node of each leader.
 func (r *region) grantReleaseLimits(ctx context.Context) error {
-	isRegionUpgraded := r.isRegionUpgraded()
 	requesting := slices.DeleteFunc(slices.Clone(r.listDataCells()), func(observed *status.CellView) bool {
 		limits := observed.Leader.GetCell().GetReleaseLimit()
 		// A dispute can return an old copy of a span to a cell that has missed the handover of one of its buckets.
@@ -59,7 +45,7 @@ func (r *region) grantReleaseLimits(ctx context.Context) error {
 			return true
 		}
 		// A cell whose garbage is paused requests no limit, but a split needs is_region_upgraded.
-		knowsUpgrade := !isRegionUpgraded || limits.GetCommitted().GetIsRegionUpgraded()
+		knowsUpgrade := limits.GetCommitted().GetIsRegionUpgraded()
 		return limits == nil || (limits.RequestedCellTime == nil && knowsUpgrade &&
 			limits.Committed.GetEffectiveControlEpoch() >= r.controlEpoch())
 	})
@@ -76,7 +62,7 @@ func (r *region) grantReleaseLimits(ctx context.Context) error {
 				Term: observed.Leader.Status.GetTerm(),
 				Limit: &peerpb.ReleaseLimit{
 					ControlEpoch: r.controlEpoch(), CellTime: observed.Leader.Cell.ReleaseLimit.RequestedCellTime,
-					IsRegionUpgraded: isRegionUpgraded,
+					IsRegionUpgraded: true,
 				},
 			}
 			if isRecorded, err := recordGrant(transaction, grant); err != nil {

@@ -98,20 +98,6 @@ func TestLimitsOfTheLargestRegionTakeOneEntry(t *testing.T) {
 	})
 }
 
-func TestRegionIsUpgradedOnlyOnceEveryNodeHasReportedIt(t *testing.T) {
-	runInRegion(t, smallRegion, func(t *testing.T, r *testRegion) {
-		observed := r.observeRequests(1, 1, 0)
-		observed.reports = status.Reports{}
-		for _, node := range observed.routingMap.Nodes() {
-			require.False(t, observed.isRegionUpgraded())
-			observed.reports[node.Name] = &peerpb.NodeReport{ProtocolVersion: peerpb.ProtocolV4}
-			require.False(t, observed.isRegionUpgraded())
-			observed.reports[node.Name].ProtocolVersion = peerpb.ProtocolV5
-		}
-		require.True(t, observed.isRegionUpgraded())
-	})
-}
-
 func TestCellWithPausedGarbageLearnsThatTheRegionIsUpgraded(t *testing.T) {
 	runInRegion(t, smallRegion, func(t *testing.T, r *testRegion) {
 		observed := r.observeRequests(2, 1, 0)
@@ -124,7 +110,6 @@ func TestCellWithPausedGarbageLearnsThatTheRegionIsUpgraded(t *testing.T) {
 			require.NoError(t, observed.grantReleaseLimits(t.Context()))
 			return observed.log.(*countingLog).entryCount
 		}
-		require.Equal(t, 0, countEntries(), "no node has reported its protocol version")
 		limits[0].IsRegionUpgraded = true
 		require.Equal(t, 1, countEntries())
 		limits[1].IsRegionUpgraded = true

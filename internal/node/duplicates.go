@@ -7,9 +7,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/node/gossip"
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/rpc/versioncheck"
 )
 
 func (n *Node) acceptRaftStream(stream *transport.Stream) (transport.Receiver, error) {
@@ -50,7 +50,7 @@ func (n *Node) checkCall(ctx context.Context, method string) error {
 	if err := n.maps.CheckCallRegion(ctx); err != nil {
 		return err
 	}
-	if err := n.versions.CheckCaller(ctx, method, gossip.GetCaller); err != nil {
+	if err := versioncheck.CheckCaller(ctx, method); err != nil {
 		return err
 	}
 	if err := n.gossip.CheckCaller(ctx, method); err != nil {

@@ -32,16 +32,16 @@ func TestNodeStartsNoReplicaOfAFencedIncarnation(t *testing.T) {
 
 func TestNodeStartsNoIncarnationThatAnEarlierReleaseOrders(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		const expected = "expected protocol version 5"
+		const expected = "expected protocol version 6"
 		host, target := r.a.node.hostService, &peerpb.HostTarget{RegionId: r.id, Node: "a", CellId: uint32(testCell)}
 		descriptor := replica.NewDescriptor(testCell, &peerpb.Member{Node: "a", Address: r.a.address})
 		// An earlier release copies the version of the cell in a recovery, and else sets its own.
-		descriptor.Incarnation, descriptor.ProtocolVersion = 2, peerpb.ProtocolV5
+		descriptor.Incarnation, descriptor.ProtocolVersion = 2, peerpb.CurrentProtocol
 		_, err := host.RecoverReplica(t.Context(),
 			&peerpb.RecoverReplicaRequest{Target: target, Sequence: 1, Cell: descriptor})
 		require.ErrorContains(t, err, expected)
 
-		descriptor.ProtocolVersion = peerpb.ProtocolV4
+		descriptor.ProtocolVersion = peerpb.MinProtocol
 		require.ErrorContains(t, host.BootstrapReplica(t.Context(), descriptor, nil), expected)
 		descriptor.Incarnation = 1
 		require.ErrorContains(t, host.RestoreReplica(t.Context(), descriptor, "/staged", nil), expected)

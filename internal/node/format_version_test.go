@@ -41,7 +41,7 @@ func TestDataFormatIsRaisedBeforeTheProtocol(t *testing.T) {
 		}()
 		r.initialize(1)
 		r.waitUntil("the protocol version is raised", func() bool { return len(disks) == 1 })
-		requireFormatVersion(t, <-disks, "4")
+		requireFormatVersion(t, <-disks, "5")
 	})
 }
 
@@ -61,8 +61,7 @@ func TestCellKeepsItsProtocolWhileAMemberCanBeRolledBack(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.False(t, isRaised(), "c is stopped")
 		require.NoError(t, r.putObject(testCell, "key"))
-		requireFormatVersion(t, r.c.disk, "3")
-		require.Empty(t, r.c.listDirectory(testJournalPath), "the previous release would ignore a journal")
+		requireFormatVersion(t, r.c.disk, "4")
 
 		r.c.start()
 		r.waitUntil("the protocol version is raised", isRaised)
@@ -81,6 +80,6 @@ func TestDataFormatIsRaisedBeforeAReplicaOfTheCurrentProtocolExists(t *testing.T
 
 		r.w.disk.fault.Store(nil)
 		require.NoError(t, r.w.node.host.BootstrapReplica(t.Context(), descriptor, effects))
-		requireFormatVersion(t, r.w.disk.copySyncedData(), "4")
+		requireFormatVersion(t, r.w.disk.copySyncedData(), "5")
 	})
 }

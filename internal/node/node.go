@@ -64,7 +64,6 @@ type Node struct {
 	fences    *fence.Store
 	dialer    transport.Dialer
 	pool      *transport.Pool
-	versions  *versioncheck.Checker
 	caller    *peer.Caller
 	status    *status.Service
 	server    *transport.Server
@@ -254,8 +253,8 @@ func (n *Node) openNetwork() error {
 	}
 	n.dialer = transport.Dialer{Network: n.config.Network, TLS: n.config.Credentials.ClientConfig, Loop: n.loop}
 	n.dialer.GRPCOptions = append(n.dialer.GRPCOptions, gossip.IdentifyCaller(n.self), n.fences.NewDialOption())
-	n.versions, n.dialer = versioncheck.New(n.dialer, n.config.Logger)
-	n.pool = n.versions.Pool()
+	n.dialer = versioncheck.WrapDialer(n.dialer, n.config.Logger)
+	n.pool = transport.NewPool(n.dialer)
 	n.runOnExit(n.pool.Close)
 	n.caller = peer.NewCaller(n.pool)
 	slowLinks := peer.NewSlowLinkMeter(n.pool)
@@ -317,7 +316,6 @@ func (n *Node) openHost() (err error) {
 		ProcessDelay:   processDelay,
 		Congestion:     &scheduling.CongestionMeter{},
 		ObserveLogSync: n.callStats.RecordLogSync,
-		StartTime:      time.Now(),
 
 		HasOtherHotReplica: func(id routing.CellID) bool { return n.calls.HasOtherHotReplica(id) },
 		GetQueueDelay:      func(id routing.CellID) time.Duration { return n.calls.GetQueueDelay(id) },
@@ -337,7 +335,6 @@ func (n *Node) openHost() (err error) {
 		Peers:               peers,
 		Dialer:              n.dialer,
 		Pool:                n.pool,
-		CheckPeerVersion:    n.versions.CheckAddress,
 		Shipping:            n.shipping,
 		NewApplication:      n.newApplication,
 		Logger:              n.config.Logger,

@@ -57,7 +57,6 @@ func (n *Node) registerServices() error {
 
 	n.server.HandleCalls(callpb.Protocol, callpb.MaxCallSize, n.calls.Accept)
 	n.server.Handle(replicahost.RaftProtocol, n.acceptRaftStream)
-	n.server.Handle(replicahost.V4RaftProtocol, n.acceptV4RaftStream)
 
 	server := n.server.GRPC()
 	cellindexv1.RegisterIndexServiceServer(server, indexservice.New(n.unary.LimitExecution(n.calls.Do)))

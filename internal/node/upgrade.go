@@ -47,14 +47,3 @@ func (n *Node) upgradeDirectory() error {
 	}
 	return n.directory.RaiseFormatVersion(n.ctx, peerpb.MinProtocol)
 }
-
-// acceptV4RaftStream accepts a stream whose name does not show the version of the peer.
-func (n *Node) acceptV4RaftStream(stream *transport.Stream) (transport.Receiver, error) {
-	if err := n.checkRaftPeer(stream); err != nil {
-		return nil, err
-	}
-	if err := n.versions.CheckAddress(n.ctx, stream.PeerAddress()); err != nil {
-		return nil, err
-	}
-	return n.host.AcceptRaftStream(stream)
-}

@@ -17,7 +17,10 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// earlierNode connects like a node before protocol version 5, which shows its version only in its report.
+// v4RaftProtocol names the Raft streams of every release before protocol version 5.
+const v4RaftProtocol transport.Protocol = "raft"
+
+// earlierNode connects like a node of the version in its report.
 type earlierNode struct {
 	peerpb.UnimplementedNodeServiceServer
 	report *peerpb.NodeReport
@@ -33,16 +36,17 @@ func (m *testMachine) startEarlierNode(regionID string, version uint32) *earlier
 	endpoint := m.region.network.NewEndpoint(m.name)
 	server, err := transport.Listen(transport.ServerConfig{Network: endpoint, Address: m.address})
 	require.NoError(m.region.t, err)
-	dialer := transport.Dialer{
-		Network:     endpoint,
-		GRPCOptions: []grpc.DialOption{gossip.IdentifyCaller(m.describe()), grpc.WithUserAgent("")},
+	dialer := transport.Dialer{Network: endpoint, GRPCOptions: []grpc.DialOption{gossip.IdentifyCaller(m.describe())}}
+	raftProtocol := replicahost.RaftProtocol
+	if version < peerpb.ProtocolV5 {
+		raftProtocol, dialer.GRPCOptions = v4RaftProtocol, append(dialer.GRPCOptions, grpc.WithUserAgent(""))
 	}
 	n := &earlierNode{
 		report: &peerpb.NodeReport{Name: m.name, Address: m.address, RegionId: regionID, ProtocolVersion: version},
 		pool:   transport.NewPool(dialer),
 	}
 	n.mesh = transport.NewMesh(transport.MeshConfig{
-		Dialer: dialer, Protocol: replicahost.V4RaftProtocol, LocalAddress: m.address, Receiver: n,
+		Dialer: dialer, Protocol: raftProtocol, LocalAddress: m.address, Receiver: n,
 	})
 	n.stop = func() {
 		server.Stop()
@@ -50,7 +54,7 @@ func (m *testMachine) startEarlierNode(regionID string, version uint32) *earlier
 		n.pool.Close()
 	}
 	m.region.t.Cleanup(n.stop)
-	server.Handle(replicahost.V4RaftProtocol, n.mesh.Accept)
+	server.Handle(raftProtocol, n.mesh.Accept)
 	peerpb.RegisterNodeServiceServer(server.GRPC(), n)
 	server.Serve()
 	return n
@@ -93,7 +97,7 @@ func TestNodeSendsNothingToAPeerBelowTheMinimumVersion(t *testing.T) {
 		previous.stop()
 		older := r.c.startEarlierNode(r.id, peerpb.MinProtocol-1)
 		time.Sleep(5 * time.Second)
-		require.ErrorContains(t, r.c.callExchangeFences(r.a.node.pool), "c has a protocol version below 4")
+		require.ErrorContains(t, r.c.callExchangeFences(r.a.node.pool), "c has a protocol version below 5")
 		require.Zero(t, older.receivedCallCount.Load())
 		require.Zero(t, older.receivedMessageCount.Load())
 	})
@@ -115,15 +119,15 @@ func TestNodeAcceptsNothingFromAPeerBelowTheMinimumVersion(t *testing.T) {
 
 		previous.stop()
 		older := r.c.startEarlierNode(r.id, peerpb.MinProtocol-1)
-		require.ErrorContains(t, r.w.callExchangeFences(older.pool), "c has a protocol version below 4")
-		require.ErrorContains(t, openStream(older), "c has a protocol version below 4")
+		require.ErrorContains(t, r.w.callExchangeFences(older.pool), "the caller has a protocol version below 5")
+		require.ErrorContains(t, openStream(older), "is not served at this address")
 
 		// A node of the first release does not identify itself.
 		anonymousPool := transport.NewPool(transport.Dialer{
 			Network: r.network.NewEndpoint("anonymous"), GRPCOptions: []grpc.DialOption{grpc.WithUserAgent("")},
 		})
 		defer anonymousPool.Close()
-		require.ErrorContains(t, r.w.callExchangeFences(anonymousPool), "the caller has a protocol version below 4")
+		require.ErrorContains(t, r.w.callExchangeFences(anonymousPool), "the caller has a protocol version below 5")
 	})
 }
 
@@ -140,7 +144,7 @@ func TestNodeDoesNotStartBesideAnOlderMember(t *testing.T) {
 		older := r.b.startEarlierNode(r.w.node.directory.RegionID(), peerpb.MinProtocol-1)
 		files := r.a.readFiles()
 
-		require.ErrorContains(t, r.a.tryStart(), "b has a protocol version below 4")
+		require.ErrorContains(t, r.a.tryStart(), "b has a protocol version below 5")
 		for filePath, expected := range files {
 			require.Equal(t, expected, r.a.readFile(filePath), filePath)
 		}
@@ -149,7 +153,7 @@ func TestNodeDoesNotStartBesideAnOlderMember(t *testing.T) {
 		r.b.startEarlierNode("another-region", peerpb.MinProtocol-1)
 		r.a.start()
 		synctest.Wait()
-		requireFormatVersion(t, r.a.disk, "3")
+		requireFormatVersion(t, r.a.disk, "4")
 	})
 }
 

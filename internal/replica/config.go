@@ -77,8 +77,6 @@ type NodeConfig struct {
 	GetQueueDelay func(routing.CellID) time.Duration
 	// ObserveLogSync may be nil. It must not block.
 	ObserveLogSync func(routing.CellID, time.Duration)
-	// StartTime is a time at which every earlier process of the node had ended.
-	StartTime time.Time
 }
 
 // Network carries messages to other replicas. It may lose, duplicate, delay

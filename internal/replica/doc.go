@@ -148,9 +148,8 @@
 //   - A candidate sends the pre-votes of its next campaign itself, and calls Campaign at the first response
 //     (election.requestPreVotes). A voter withholds pre-votes while votes are being synced (election.awaitsVoteSyncs).
 //     TestElectionOnSlowDisksTakesOneTerm, TestLateVoterDoesNotEndAnElectionOnSlowDisks.
-//   - An empty replica, or one whose process has just started, withholds vote requests from the
-//     library (election.receiveVoteRequest).
-//     TestWipedReplicaDoesNotVote, TestNewProcessKeepsTheLeasePromiseOfItsPredecessor.
+//   - An empty replica withholds vote requests from the library (election.receiveVoteRequest).
+//     TestWipedReplicaDoesNotVote.
 //   - A refused pre-vote carries the voter's applied entry. The candidate commits it
 //     through a synthetic heartbeat from that voter (election.learnCommitFromVoter).
 //     TestElectionSucceedsWhenOnlyDemotedMemberKnowsLastCommit, TestRefusedPreVoteCommitsOnlyTheSameEntry.

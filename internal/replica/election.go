@@ -28,10 +28,6 @@ const (
 	candidateRoundTripCount = 2
 	// minDeferralTicks is how long a pre-candidate leaves the term to another on any network.
 	minDeferralTicks = 2
-	// A process votes only after firstVoteDelay, the read lease that one of protocol version 4 may have promised.
-	firstVoteDelay = 600 * time.Millisecond
-	// transferContext marks the vote request of a successor that its leader has chosen. The Raft library defines it.
-	transferContext = "CampaignTransfer"
 )
 
 // election decides when a replica without a leader campaigns.
@@ -50,7 +46,6 @@ type election struct {
 	// isWritingLog and isStalled describe the replica's disk.
 	isWritingLog, isStalled func() bool
 
-	firstVoteTime time.Time
 	// timer fires at deadline. It has no effect while a leader is known.
 	timer    *time.Timer
 	deadline time.Time
@@ -122,10 +117,6 @@ func (e *election) scheduleCampaign(delay time.Duration) {
 
 func (e *election) startCampaign() {
 	if e.raft.hasLeader() {
-		return
-	}
-	if remaining := time.Until(e.firstVoteTime); remaining > 0 {
-		e.scheduleCampaign(remaining + e.speed.getCampaignPenalty())
 		return
 	}
 	e.scheduleCampaign(campaignRetryDelay << min(e.campaignCount, maxCampaignBackoff))
@@ -234,10 +225,6 @@ func (e *election) receiveVoteRequest(message *peerpb.RaftMessage) {
 		return
 	}
 	if isNewCampaign && e.awaitsVoteSyncs() {
-		return
-	}
-	// A leader gives up its lease before it orders a successor to campaign.
-	if time.Now().Before(e.firstVoteTime) && string(message.Context) != transferContext {
 		return
 	}
 	if message.Type == peerpb.RaftMessage_VOTE {

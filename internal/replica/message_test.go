@@ -207,14 +207,3 @@ func TestFollowerStopsWhenAHeartbeatContradictsItsLog(t *testing.T) {
 		})
 	}
 }
-
-func TestNewProcessKeepsTheLeasePromiseOfItsPredecessor(t *testing.T) {
-	runLeaderlessFollower(t, replicatest.Options{VotesLate: true}, func(t *testing.T, f leaderlessFollower) {
-		f.Crash()
-		f.Restart()
-		time.Sleep(500 * time.Millisecond)
-		require.False(t, f.requestVote(f.peer, f.term+1))
-		time.Sleep(100 * time.Millisecond)
-		require.True(t, f.requestVote(f.peer, f.term+1))
-	})
-}

@@ -47,16 +47,15 @@ func (r *Replica) connectRoles() {
 		local: &r.local, outbox: &r.outbox, quorum: &r.quorum, samples: make(map[uint64]*roundTripSamples),
 	}
 	r.election = election{
-		roundTrips:    &r.roundTrips,
-		outbox:        &r.outbox,
-		local:         &r.local,
-		raft:          &r.raft,
-		log:           &r.log,
-		firstVoteTime: r.config.Node.StartTime.Add(firstVoteDelay),
-		speed:         &r.speed,
-		isWritingLog:  r.writer.isBusyLocked,
-		isStalled:     r.isStalledLocked,
-		timer:         scheduling.NewStoppedTimer(func() { r.executor.runEvent(r.election.startCampaign) }),
+		roundTrips:   &r.roundTrips,
+		outbox:       &r.outbox,
+		local:        &r.local,
+		raft:         &r.raft,
+		log:          &r.log,
+		speed:        &r.speed,
+		isWritingLog: r.writer.isBusyLocked,
+		isStalled:    r.isStalledLocked,
+		timer:        scheduling.NewStoppedTimer(func() { r.executor.runEvent(r.election.startCampaign) }),
 	}
 	r.speed = speedMonitor{
 		local: &r.local, outbox: &r.outbox, process: r.config.Node.ProcessDelay, congestion: r.config.Node.Congestion,

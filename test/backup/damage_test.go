@@ -269,11 +269,12 @@ func TestRegionIsRestoredWithoutACellOnceThatLossIsAccepted(t *testing.T) {
 	}
 }
 
-// The releases with protocol versions 2 to 4 wrote these backups. Each log has a delete, an import and a move.
-// In the last, the cell that the bucket leaves has been recovered.
+// The releases with protocol versions 2 to 5 wrote these backups. Each log has a delete, an import and a move.
+// In that of version 4, the cell that the bucket leaves has been recovered. In that of 5, the bucket is split.
 func TestBackupOfLayout1IsRestorable(t *testing.T)   { requireStoredBackup(t, "backup-layout1.zip") }
 func TestBackupOfLayout2IsRestorable(t *testing.T)   { requireStoredBackup(t, "backup-layout2.zip") }
 func TestBackupOfProtocol4IsRestorable(t *testing.T) { requireStoredBackup(t, "backup-protocol4.zip") }
+func TestBackupOfProtocol5IsRestorable(t *testing.T) { requireStoredBackup(t, "backup-protocol5.zip") }
 
 func requireStoredBackup(t *testing.T, zipName string) {
 	t.Parallel()

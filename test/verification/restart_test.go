@@ -121,7 +121,7 @@ func TestBackupIsRestoredOnlyByUpgradedNodes(t *testing.T) {
 	arguments = append(newInitArguments(region, url), "--accept-freed-locations")
 	restartEmptyNodes(t, current, region.Nodes...)
 	restartEmptyNodes(t, previous, region.Nodes[2])
-	requireRefusal(t, region, "node-3 has protocol version 4, expected 5", arguments...)
+	requireRefusal(t, region, "node-3 has protocol version 5, expected 6", arguments...)
 	restartNodes(t, current, region.Nodes[2])
 	region.RequireCLI(arguments...)
 	requireUpgradedBucket(t, region)

@@ -24,7 +24,7 @@ const upgradeCellCount = 4
 
 var (
 	previousBinary = flag.String("previous-binary", "", "absolute path of the previous release (default: build it)")
-	previousCommit = flag.String("previous-commit", "6d4c551", "commit of the previous release")
+	previousCommit = flag.String("previous-commit", "cc5e1e73", "commit of the previous release")
 )
 
 func getPreviousBinary(t *testing.T) string {
@@ -110,29 +110,32 @@ func (u *upgrade) requireValidHistories() {
 	}
 }
 
-// requireFeedSettingsRefused requires that the previous release leads the control cell.
-func (u *upgrade) requireFeedSettingsRefused() {
-	command := u.NewCommand(u.t.Context(), "change-feed", "--new-buckets=enable")
-	command.Path = devtest.GetBinary(u.t)
-	output, err := command.CombinedOutput()
-	require.Error(u.t, err, "%s", output)
-	require.Contains(u.t, string(output), "upgrade its node")
+const splitBucket = "acme/split"
+
+// createSplitBucket stores partitions, a lock and changes with the previous release.
+func (u *upgrade) createSplitBucket() {
+	u.RequireCLI("bucket", "create", splitBucket)
+	u.RequireCLI("bucket", "versioning", splitBucket, "enable")
+	u.RequireCLI("bucket", "object-lock", splitBucket, "enable")
+	u.RequireCLI("bucket", "change-feed", splitBucket, "enable")
+	for _, key := range []string{"/a", "/z"} {
+		u.RequireCLI("object", "put", splitBucket+key)
+	}
+	u.RequireCLI("object", "legal-hold", splitBucket+"/z", "on")
+	u.RequireCLI("bucket", "split", splitBucket, "--at=m")
 }
 
-// requireSplitBucketRefused makes calls with the previous release, which must get no partial answer.
-func (u *upgrade) requireSplitBucketRefused() {
-	u.RequireCLI("bucket", "create", "acme/split")
-	u.RequireCLI("object", "put", "acme/split/z")
-	split := u.NewCommand(u.t.Context(), "bucket", "split", "acme/split", "--at=m")
-	split.Path = devtest.GetBinary(u.t)
-	output, err := split.CombinedOutput()
-	require.NoError(u.t, err, "%s", output)
-	for _, arguments := range []string{
-		"object list acme/split", "object get acme/split/z", "bucket export acme/split -",
-	} {
-		require.Contains(u.t, u.RunCLI(strings.Fields(arguments)...).Stderr, "split into partitions", arguments)
+// requireSplitBucket changes, merges and reads the bucket with the commands of the previous release.
+func (u *upgrade) requireSplitBucket() {
+	u.RequireCLI("object", "put", splitBucket+"/n")
+	u.RequireCLI("bucket", "merge", splitBucket, "--at=m")
+	for _, command := range []string{"object list", "bucket changes"} {
+		output := u.RequireCLI(append(strings.Fields(command), splitBucket, "--output=json")...)
+		for _, key := range []string{"a", "n", "z"} {
+			require.Regexp(u.t, `"key": ?"`+key+`"`, output, command)
+		}
 	}
-	require.Contains(u.t, u.RequireCLI("bucket", "list", "acme"), "split")
+	require.Regexp(u.t, `"legalHold": ?true`, u.RequireCLI("object", "get", splitBucket+"/z", "--output=json"))
 }
 
 func TestRollingUpgradeFailsNoCall(t *testing.T) {
@@ -144,7 +147,7 @@ func TestRollingUpgradeFailsNoCall(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := startUpgrade(t, binary)
-			u.requireFeedSettingsRefused()
+			u.createSplitBucket()
 			u.RequireCLI("bucket", "move", u.load.Buckets()[0])
 			for node := range strings.FieldsSeq(halves[0]) {
 				u.upgradeNode(node)
@@ -163,7 +166,7 @@ func TestRollingUpgradeFailsNoCall(t *testing.T) {
 			u.waitForCurrentProtocol()
 			u.requireValidHistories()
 			u.verifyBackup()
-			u.requireSplitBucketRefused()
+			u.requireSplitBucket()
 			u.load.RequireEqualReplicas()
 		})
 	}

@@ -10,7 +10,9 @@ const (
 	ProtocolV6 uint32 = 6
 
 	// MinProtocol is the oldest version of a node with which this build can share a region.
-	MinProtocol = ProtocolV4
+	MinProtocol = ProtocolV5
+	// MinCellProtocol is the oldest version at which a cell serves. A node of MinProtocol can have stored it.
+	MinCellProtocol = ProtocolV4
 	// CurrentProtocol is the version of this build.
 	CurrentProtocol = ProtocolV6
 )
@@ -25,7 +27,7 @@ type StoredFormats struct {
 	Backup byte
 }
 
-// versions has a row for each version from MinProtocol, in ascending order. Package cell has the migrations.
+// versions has a row for each version from MinCellProtocol, in ascending order. Package cell has the migrations.
 var versions = [...]StoredFormats{
 	{Protocol: ProtocolV4, Directory: 3, Backup: 2},
 	{Protocol: ProtocolV5, Directory: 4, Backup: 3},

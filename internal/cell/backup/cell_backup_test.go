@@ -205,7 +205,7 @@ func TestOldRestoresAndExpiryDoNotListTheLaterLog(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	encoded := append([]byte(magic), 4)
+	encoded := append([]byte(magic), 5)
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable))
-	require.ErrorContains(t, decodeMessage(encoded, &peerpb.BackupSegment{}), "format version is 4, expected 1 to 3")
+	require.ErrorContains(t, decodeMessage(encoded, &peerpb.BackupSegment{}), "format version is 5, expected 1 to 4")
 }

@@ -32,7 +32,7 @@ func selectFormatVersion(stored message) byte {
 	if versioned, hasVersion := stored.(interface{ GetProtocolVersion() uint32 }); hasVersion {
 		return peerpb.FindStoredFormats(versioned.GetProtocolVersion()).Backup
 	}
-	return peerpb.FindStoredFormats(peerpb.MinProtocol).Backup
+	return peerpb.FindStoredFormats(peerpb.MinCellProtocol).Backup
 }
 
 func encodeMessage(stored message) ([]byte, error) {

@@ -48,7 +48,7 @@ const (
 )
 
 // everyProtocolVersion is the minProtocolVersion of the kinds that every supported cell writes.
-const everyProtocolVersion = peerpb.MinProtocol
+const everyProtocolVersion = peerpb.MinCellProtocol
 
 // recordKinds ascends by keyspace. A storage key belongs to the first kind whose layout it matches.
 var recordKinds = []*recordKind{

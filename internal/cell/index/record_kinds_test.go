@@ -96,7 +96,7 @@ func (f *fixture) deleteAllVersions() {
 }
 
 func TestEachRecordKindIsWrittenFromItsProtocolVersion(t *testing.T) {
-	for protocolVersion := peerpb.MinProtocol; protocolVersion <= peerpb.CurrentProtocol; protocolVersion++ {
+	for protocolVersion := peerpb.MinCellProtocol; protocolVersion <= peerpb.CurrentProtocol; protocolVersion++ {
 		importing := newEmptyFixture(t)
 		importing.scope.ProtocolVersion = protocolVersion
 		require.NoError(t, importing.importSegment(newSegment(0, &pb.ObjectVersion{Key: "k", Location: []byte("A")})))

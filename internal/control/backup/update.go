@@ -97,26 +97,18 @@ func (s *Service) forwardUpdate(
 func (s *Service) findControlLeader(ctx context.Context, routingMap *routing.Map) (peerpb.ControlServiceClient, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderSearchTimeout)
 	defer cancel()
-	isOutdated := false
 	probe := func(ctx context.Context, connection *grpc.ClientConn) (peerpb.ControlServiceClient, error) {
 		client := peerpb.NewControlServiceClient(connection)
 		_, err := client.CloseReleaseLimit(ctx, &peerpb.CloseReleaseLimitRequest{}) // It only reads.
-		if grpcstatus.Code(err) == codes.Unimplemented {
-			isOutdated, err = true, cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "it runs an earlier release")
-		}
 		return client, err
 	}
 	target := peer.TargetIn(routingMap, routing.ControlCell)
 	leader, err := peer.CallLeader(ctx, peer.NewCaller(s.config.Pool), target, probe)
-	switch {
-	case err == nil:
-		return leader, nil
-	case isOutdated:
-		return nil, newRefusal("the control cell has no leader that runs this release; upgrade its nodes")
-	default:
+	if err != nil {
 		return nil, newRefusal("the control cell is not serving, and only 'cellindex garbage pause' works " +
 			"without it: " + err.Error())
 	}
+	return leader, nil
 }
 
 // CommitRetention serves peerpb.ControlService. It uses the backup stores and the cells between

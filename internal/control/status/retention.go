@@ -48,10 +48,7 @@ func summarizeRetention(
 
 // DescribeBackup returns the state of the backup in one word, and its lag unless it is off.
 func DescribeBackup(summary *cellindexv1.RetentionSummary) (state, lag string) {
-	switch {
-	case summary == nil: // The observer runs the previous release.
-		return "unknown", ""
-	case !summary.BackupEnabled:
+	if !summary.GetBackupEnabled() {
 		return "off", ""
 	}
 	state, lag = "on", "lag unknown"

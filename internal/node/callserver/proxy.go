@@ -94,7 +94,7 @@ func (p *proxy) forwardCall(c *call, replica *transport.Stream, now time.Time) {
 	// Another goroutine can end c as soon as it is pending.
 	forwarded := c.message.CloneVT()
 	// Send times of different clients must not meet on one connection.
-	forwarded.Forward, forwarded.ForwardAddress, forwarded.SendTime, forwarded.Forwarded = false, "", 0, true
+	forwarded.Forward, forwarded.ForwardAddress, forwarded.Forwarded = false, "", true
 	size := forwarded.SizeVT() + forwardedCallOverhead
 	replyTime, isAccepted := p.addCall(forwardedCall{c, replica, size, now}, forwarded)
 	if !isAccepted {

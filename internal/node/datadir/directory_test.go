@@ -62,7 +62,7 @@ func TestOpenRefusesANewerFormat(t *testing.T) {
 	require.NoError(t, directory.writeIdentity(identity{FormatVersion: 99, NodeName: "node-1"}))
 	require.NoError(t, directory.Close())
 	_, err := Open(fs, testPath, "node-1")
-	require.ErrorContains(t, err, "format version is 99, but this build reads at most 4")
+	require.ErrorContains(t, err, "format version is 99, but this build reads at most 5")
 }
 
 func TestRegionBindingIsDurable(t *testing.T) {

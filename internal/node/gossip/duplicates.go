@@ -214,11 +214,11 @@ func (a *Agent) CheckCaller(ctx context.Context, method string) error {
 	if !peerpb.IsPeerMethod(method) {
 		return nil
 	}
-	return a.verifyAddress(ctx, GetCaller(ctx))
+	return a.verifyAddress(ctx, getCaller(ctx))
 }
 
-// GetCaller returns the node that makes the incoming call of ctx, or the zero value for another program.
-func GetCaller(ctx context.Context) routing.Node {
+// getCaller returns the node that makes the incoming call of ctx, or the zero value for another program.
+func getCaller(ctx context.Context) routing.Node {
 	getValue := func(key string) string { return strings.Join(metadata.ValueFromIncomingContext(ctx, key), "") }
 	return routing.Node{Name: getValue(callerNameKey), Address: getValue(callerAddressKey)}
 }

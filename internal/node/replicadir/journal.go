@@ -8,15 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/storage/directio"
 	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
 
-// OpenJournal opens the journal of a running node. No log depends on it while the previous
-// release can open directory. queue may be nil.
+// OpenJournal opens the journal of a running node.
 func OpenJournal(
 	directory *datadir.Directory, loop *scheduling.Loop, queue *directio.Queue, logger *slog.Logger,
 ) *raftlog.Journal {
@@ -36,7 +34,7 @@ func OpenJournal(
 		Directory: directory.Path(datadir.JournalName),
 		Loop:      loop,
 		Queue:     queue,
-		IsEnabled: func() bool { return archiveErr == nil && directory.HasFormatOf(peerpb.ProtocolV5) },
+		IsEnabled: func() bool { return archiveErr == nil },
 		ListLogs:  listLogs,
 		Logger:    logger,
 	})

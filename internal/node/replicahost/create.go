@@ -72,14 +72,14 @@ func (h *Host) createVoter(
 	return nil
 }
 
-// CheckRestartOrder refuses a new incarnation of a data cell that a release before ProtocolV5 has planned.
-// Its plan lacks the confirmations, the check of the locations and the history IDs of this one.
+// CheckRestartOrder refuses a new incarnation of a data cell that an earlier release has planned.
+// Its plan lacks checks of this one.
 func CheckRestartOrder(protocolVersion uint32) error {
-	if protocolVersion >= peerpb.ProtocolV5 {
+	if protocolVersion >= peerpb.CurrentProtocol {
 		return nil
 	}
 	return status.Errorf(codes.FailedPrecondition, "the node that runs the command has an earlier release, "+
-		"expected protocol version %d: restart it with this release, and repeat the command", peerpb.ProtocolV5)
+		"expected protocol version %d: restart it with this release, and repeat the command", peerpb.CurrentProtocol)
 }
 
 // canDescendFrom reports whether membership changes can lead from initial to existing.

@@ -70,22 +70,20 @@ type Environment struct {
 
 // Config configures a Host.
 type Config struct {
-	Self      routing.Node
-	Directory *datadir.Directory
-	Engine    *storage.Engine
-	Journal   *raftlog.Journal
-	Maps      *mapstore.Store
-	Fences    *fence.Store
-	Disk      *diskspace.Monitor
-	Peers     *gossip.PeerTable
-	Dialer    transport.Dialer
-	Pool      *transport.Pool
-	// CheckPeerVersion must accept a peer before V4RaftProtocol is dialed.
-	CheckPeerVersion transport.PeerCheck
-	Shipping         *shipping.Service
-	NewApplication   func(Environment) Application
-	Logger           *slog.Logger
-	Replicas         replica.NodeConfig
+	Self           routing.Node
+	Directory      *datadir.Directory
+	Engine         *storage.Engine
+	Journal        *raftlog.Journal
+	Maps           *mapstore.Store
+	Fences         *fence.Store
+	Disk           *diskspace.Monitor
+	Peers          *gossip.PeerTable
+	Dialer         transport.Dialer
+	Pool           *transport.Pool
+	Shipping       *shipping.Service
+	NewApplication func(Environment) Application
+	Logger         *slog.Logger
+	Replicas       replica.NodeConfig
 	// IsBusyWithHandshakes is that of the node's transport.Server.
 	IsBusyWithHandshakes func() bool
 

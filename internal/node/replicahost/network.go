@@ -13,13 +13,8 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// These name the streams that AcceptRaftStream handles. Both carry the same messages.
-const (
-	// RaftProtocol is served from protocol version 5, so a stream of it needs no check of the peer's version.
-	RaftProtocol transport.Protocol = "raft/5"
-	// V4RaftProtocol is also that of every earlier release.
-	V4RaftProtocol transport.Protocol = "raft"
-)
+// RaftProtocol names the streams that AcceptRaftStream handles. No release below peerpb.MinProtocol uses that name.
+const RaftProtocol transport.Protocol = "raft/5"
 
 // network carries the Raft messages of all replicas over one stream per peer.
 type network struct {
@@ -37,9 +32,6 @@ func newNetwork(config Config) *network {
 		Protocol:     RaftProtocol,
 		LocalAddress: config.Self.Address,
 		Receiver:     n,
-
-		FallbackProtocol: V4RaftProtocol,
-		CheckFallback:    config.CheckPeerVersion,
 	})
 	return n
 }

@@ -38,8 +38,6 @@ type Options struct {
 	Incarnation uint64
 	// Latency delays every message.
 	Latency time.Duration
-	// VotesLate makes each start of a node that of a new process, which at first does not vote.
-	VotesLate bool
 	// GetQueueDelay, if set, supplies replica.NodeConfig.GetQueueDelay.
 	GetQueueDelay func(*Node) time.Duration
 	// Loop, if set, runs the tasks of all replicas.

@@ -90,9 +90,6 @@ func (p *process) startRun() error {
 		StateMachine: StatelessMachine{}, Network: p.endpoint,
 	}
 	config.Node = replica.NodeConfig{Congestion: &scheduling.CongestionMeter{}, Loop: options.Loop}
-	if options.VotesLate {
-		config.Node.StartTime = time.Now()
-	}
 	if options.GetQueueDelay != nil {
 		config.Node.GetQueueDelay = func(routing.CellID) time.Duration { return options.GetQueueDelay(node) }
 	}

@@ -44,12 +44,11 @@ func (e *export) readSnapshot(ctx context.Context) (isComplete bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	isResumable := page.Snapshot != nil // A node of protocol version 4 sends no position.
 	var snapshotCursor []byte
 	for ; err == nil; page, err = stream.Recv() {
 		e.request.Position, e.lacksFeed = page.Next.CloneVT(), e.lacksFeed || page.ChangeCursor == nil
 		snapshotCursor, page.ChangeCursor = page.ChangeCursor, nil
-		if isComplete = isResumable && page.Next == nil; isComplete && !e.lacksFeed {
+		if isComplete = page.Next == nil; isComplete && !e.lacksFeed {
 			page.ChangeCursor = append(e.cursor, snapshotCursor...)
 		}
 		if err := e.visit(page); err != nil || isComplete {
@@ -59,8 +58,8 @@ func (e *export) readSnapshot(ctx context.Context) (isComplete bool, _ error) {
 	e.cursor = append(e.cursor, snapshotCursor...)
 	switch failure := cellindexv1.AsError(err); {
 	case errors.Is(err, io.EOF):
-		return !isResumable, nil
-	case isResumable && failure.Reason == cellindexv1.Error_UNAVAILABLE && ctx.Err() == nil:
+		return false, nil
+	case failure.Reason == cellindexv1.Error_UNAVAILABLE && ctx.Err() == nil:
 		e.reportWait("the export continues with a new snapshot: " + failure.Message)
 		return false, nil
 	default:
@@ -80,9 +79,5 @@ func (e *export) openStream(ctx context.Context) (
 		return err
 	}
 	err := e.CallLeader(ctx, request.Account, request.Bucket, request.FindFirstKey(), AttemptTimeout, open)
-	if err == nil && first.Snapshot == nil && (request.Position != nil || request.Keys.SizeVT() > 0) {
-		err = cellindexv1.NewError(cellindexv1.Error_NOT_IMPLEMENTED,
-			"the leader of the bucket's cell exports only whole buckets; upgrade its node")
-	}
 	return stream, first, err
 }

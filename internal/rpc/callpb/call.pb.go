@@ -34,7 +34,7 @@ const (
 	Call_PROBE Call_Kind = 1
 	// Returns a Reply with spare_proxy_rate.
 	Call_PING Call_Kind = 2
-	// Returns a Reply with the voter of the node's replica of the cell, at once. Since protocol version 5.
+	// Returns a Reply with the voter of the node's replica of the cell, at once.
 	Call_TERM_CHECK Call_Kind = 3
 )
 
@@ -110,8 +110,6 @@ type Call struct {
 	TraceParent []byte `protobuf:"bytes,61,opt,name=trace_parent,json=traceParent,proto3" json:"trace_parent,omitempty"`
 	// Asks for Reply.span.
 	ReportSpan bool `protobuf:"varint,9,opt,name=report_span,json=reportSpan,proto3" json:"report_span,omitempty"`
-	// The client's clock, for a read lease of protocol version 4. A proxy must clear it.
-	SendTime int64 `protobuf:"fixed64,14,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	// Allows any replica to answer an object read. Other calls need the leader.
 	AllowFollower bool `protobuf:"varint,12,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
 	// The client confirms this object read by TERM_CHECK, so the leader may answer it with Reply.voter instead.
@@ -278,13 +276,6 @@ func (x *Call) GetReportSpan() bool {
 		return x.ReportSpan
 	}
 	return false
-}
-
-func (x *Call) GetSendTime() int64 {
-	if x != nil {
-		return x.SendTime
-	}
-	return 0
 }
 
 func (x *Call) GetAllowFollower() bool {
@@ -833,7 +824,8 @@ var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\x86\v\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xef\n" +
+	"\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -850,8 +842,7 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\rreport_timing\x18< \x01(\bR\freportTiming\x12!\n" +
 	"\ftrace_parent\x18= \x01(\fR\vtraceParent\x12\x1f\n" +
 	"\vreport_span\x18\t \x01(\bR\n" +
-	"reportSpan\x12\x1b\n" +
-	"\tsend_time\x18\x0e \x01(\x10R\bsendTime\x12%\n" +
+	"reportSpan\x12%\n" +
 	"\x0eallow_follower\x18\f \x01(\bR\rallowFollower\x12\x1f\n" +
 	"\vchecks_term\x18( \x01(\bR\n" +
 	"checksTerm\x12.\n" +
@@ -877,7 +868,7 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\x04PING\x10\x02\x12\x0e\n" +
 	"\n" +
 	"TERM_CHECK\x10\x03J\x04\b\n" +
-	"\x10\v\"\xe7\x05\n" +
+	"\x10\vJ\x04\b\x0e\x10\x0f\"\xe7\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x122\n" +

@@ -37,7 +37,6 @@ func (m *Call) CloneVT() *Call {
 	r.SupportsPartitions = m.SupportsPartitions
 	r.ReportTiming = m.ReportTiming
 	r.ReportSpan = m.ReportSpan
-	r.SendTime = m.SendTime
 	r.AllowFollower = m.AllowFollower
 	r.ChecksTerm = m.ChecksTerm
 	r.FollowerReadCount = m.FollowerReadCount
@@ -249,9 +248,6 @@ func (this *Call) EqualVT(that *Call) bool {
 		return false
 	}
 	if this.FollowerReadCount != that.FollowerReadCount {
-		return false
-	}
-	if this.SendTime != that.SendTime {
 		return false
 	}
 	if this.Forward != that.Forward {
@@ -728,12 +724,6 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x78
-	}
-	if m.SendTime != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SendTime))
-		i--
-		dAtA[i] = 0x71
 	}
 	if m.FollowerReadCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowerReadCount))
@@ -1293,9 +1283,6 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.FollowerReadCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowerReadCount))
-	}
-	if m.SendTime != 0 {
-		n += 9
 	}
 	if m.Forward {
 		n += 2
@@ -1857,16 +1844,6 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 14:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SendTime", wireType)
-			}
-			m.SendTime = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SendTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)

@@ -52,19 +52,15 @@ type Dialer struct {
 // ErrNotConnected.
 func (d Dialer) OpenStream(address string, protocol Protocol, receiver Receiver) *Stream {
 	stream := newStream(address, d.Loop)
-	d.startStream(stream, hello{protocol: protocol}, receiver, nil)
+	d.startStream(stream, hello{protocol: protocol}, receiver)
 	return stream
 }
 
-// PeerCheck runs once a connection to address exists, and before anything is sent on it.
-type PeerCheck func(ctx context.Context, address string) error
-
-// startStream accepts a nil checkPeer.
-func (d Dialer) startStream(stream *Stream, handshake hello, receiver Receiver, checkPeer PeerCheck) {
+func (d Dialer) startStream(stream *Stream, handshake hello, receiver Receiver) {
 	stream.queue, stream.readLoop = handshake.encode(), cmp.Or(d.Loop, d.ReadLoop)
 	stream.isDialing.Store(true)
 	go func() {
-		established, err := d.connect(stream, checkPeer)
+		established, err := d.connect(stream)
 		if err != nil {
 			stream.fail(fmt.Errorf("%w: %w", ErrNotConnected, err))
 			stream.finish(receiver)
@@ -83,7 +79,7 @@ func (d Dialer) dial(ctx context.Context, address string) (net.Conn, error) {
 	return d.Network.Dial(ctx, address)
 }
 
-func (d Dialer) connect(stream *Stream, checkPeer PeerCheck) (*socket, error) {
+func (d Dialer) connect(stream *Stream) (*socket, error) {
 	ctx, address := stream.ctx, stream.peerAddress
 	conn, err := d.dial(ctx, address)
 	if err != nil {
@@ -91,12 +87,6 @@ func (d Dialer) connect(stream *Stream, checkPeer PeerCheck) (*socket, error) {
 	}
 	stream.isDialing.Store(false)
 	defer limitHandshake(ctx, conn)()
-	if checkPeer != nil {
-		if err := checkPeer(ctx, address); err != nil {
-			conn.Close()
-			return nil, err
-		}
-	}
 	output := newBufferedConn(conn)
 	var secure *tls.Conn
 	if _, err = conn.Write([]byte{streamMarker}); err == nil && d.usesTLS() {

@@ -23,10 +23,6 @@ const maxRedialRate = 200
 type MeshConfig struct {
 	Dialer   Dialer
 	Protocol Protocol
-	// FallbackProtocol, if set, is dialed after a peer has answered that it does not serve Protocol.
-	// CheckFallback must then accept the peer.
-	FallbackProtocol Protocol
-	CheckFallback    PeerCheck
 	// LocalAddress is the address at which peers reach this process.
 	LocalAddress string
 	// Receiver is called concurrently for all streams, dialed and accepted.
@@ -115,24 +111,22 @@ func (m *Mesh) Stream(address string) *Stream {
 		closed := newStream(address, m.config.Dialer.Loop)
 		closed.Close()
 		return closed
-	case m.config.FallbackProtocol != "" && peer.dialed != nil && isUnservedError(peer.dialed.Err(), m.config.Protocol):
-		m.dialLocked(peer, address, m.config.FallbackProtocol, m.config.CheckFallback)
 	case peer.isBackingOff(m.config.LocalAddress != ""):
 	case peer.hasFailedToConnect() && !m.redials.Allow():
 	default:
 		if !peer.hasFailedToConnect() || peer.accepted != nil {
 			peer.outageStartTime, peer.accepted = time.Now(), nil
 		}
-		m.dialLocked(peer, address, m.config.Protocol, nil)
+		m.dialLocked(peer, address)
 	}
 	return peer.dialed
 }
 
-func (m *Mesh) dialLocked(peer *meshPeer, address string, protocol Protocol, checkPeer PeerCheck) {
-	handshake := hello{protocol: protocol, address: m.config.LocalAddress}
+func (m *Mesh) dialLocked(peer *meshPeer, address string) {
+	handshake := hello{protocol: m.config.Protocol, address: m.config.LocalAddress}
 	stream := newStream(address, m.config.Dialer.Loop)
 	stream.window.enabled = m.config.FrameWindow
-	m.config.Dialer.startStream(stream, handshake, m.config.Receiver, checkPeer)
+	m.config.Dialer.startStream(stream, handshake, m.config.Receiver)
 	m.dialedStreams.Go(func() { <-stream.Done() })
 	peer.dialed, peer.dialTime = stream, time.Now()
 }

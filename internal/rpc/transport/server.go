@@ -229,7 +229,7 @@ func (s *Server) acceptStream(
 	}
 	acceptor := s.acceptors[handshake.protocol]
 	if acceptor == nil {
-		return nil, nil, fmt.Errorf(unservedFormat, handshake.protocol)
+		return nil, nil, fmt.Errorf("protocol %q is not served at this address", handshake.protocol)
 	}
 	// The calls of a node are those of many clients, for which it is a proxy.
 	if s.callProtocols[handshake.protocol] && security.IdentifyConnection(tlsState).Role == security.RoleNode {
@@ -246,14 +246,6 @@ func (s *Server) acceptStream(
 		stream.fail(err)
 	}
 	return stream, receiver, err
-}
-
-// unservedFormat is the same in every release, so that isUnservedError recognizes the refusal.
-const unservedFormat = "protocol %q is not served at this address"
-
-func isUnservedError(err error, protocol Protocol) bool {
-	refusal, isRefusal := errors.AsType[*RefusedError](err)
-	return isRefusal && refusal.Reason == fmt.Sprintf(unservedFormat, protocol)
 }
 
 // sendRefusal tells the peer why its stream was not accepted. It then reads until

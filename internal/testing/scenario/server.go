@@ -109,8 +109,7 @@ func (e *executor) buildNodeCommandLine(action Action) []string {
 		"--data-dir", e.getPath("data"),
 		fmt.Sprint("--control-only=", e.self.Role == roleControl),
 	}
-	// The previous release has no zones, so an upgrade also introduces them.
-	if e.self.Zone != "" && !action.UsesPrevious {
+	if e.self.Zone != "" {
 		commandLine = append(commandLine, "--zone", e.self.Zone)
 	}
 	return slices.Concat(commandLine, e.Layout.NodeFlags, e.NodeFlags)

@@ -78,13 +78,6 @@ DisabledJournalIsUsed:
   replacement: '{ return nil }; link :='
   tests: TestJournal_LeavesNoTraceWhileItIsDisabled
 
-JournalPrecedesTheFormatVersion:
-  package: internal/node/replicadir
-  original: directory.HasFormatOf(peerpb.ProtocolV5)
-  replacement: directory.HasFormatOf(peerpb.MinProtocol)
-  test_package: internal/node
-  tests: TestCellKeepsItsProtocolWhileAMemberCanBeRolledBack
-
 CopiedJournalIsTrusted:
   package: internal/node/replicahost
   original: isJournalCopy := config.Journal.IsCopy()
@@ -122,8 +115,8 @@ UnreadableArchiveLosesItsStream:
 
 JournalChangesWhileAnArchiveNeedsIt:
   package: internal/node/replicadir
-  original: return archiveErr == nil &&
-  replacement: return
+  original: return archiveErr == nil }
+  replacement: return true }
   test_package: internal/node
   tests: TestReplicaThatIsArchivedDuringReadErrorsStaysReadable
 

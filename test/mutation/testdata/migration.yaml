@@ -88,9 +88,3 @@ SpanMovesToALowerProtocolVersion:
   replacement: "true"
   test_package: internal/cell/move
   tests: TestCellWithALowerProtocolVersionReceivesNoSpan
-
-OldNodeCountsAsUpgraded:
-  package: internal/control
-  original: "r.reports[node.Name].GetProtocolVersion() < peerpb.ProtocolV5"
-  replacement: "false"
-  tests: TestRegionIsUpgradedOnlyOnceEveryNodeHasReportedIt

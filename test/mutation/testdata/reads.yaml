@@ -218,12 +218,6 @@ CommitIndexExceedsAppliedIndex:
   replacement: ''
   tests: TestFollowerWaitsForTheEntryThatItsLeaderIsApplying
 
-VoteBreaksPromise:
-  package: internal/replica
-  original: time.Now().Before(e.firstVoteTime) && string(message.Context) != transferContext
-  replacement: 'false'
-  tests: TestNewProcessKeepsTheLeasePromiseOfItsPredecessor
-
 LaterRoundGetsAnEarlierBarrier:
   package: internal/replica
   original: logPosition{response.LogTerm, response.Index}

@@ -156,7 +156,7 @@ UncommittedWritesNeedNoDecision:
 
 EarlierReleaseRestartsCell:
   package: internal/node/replicahost
-  original: protocolVersion >= peerpb.ProtocolV5
+  original: protocolVersion >= peerpb.CurrentProtocol
   replacement: 'true'
   test_package: internal/node
   tests: TestNodeStartsNoIncarnationThatAnEarlierReleaseOrders

@@ -5,24 +5,11 @@ CallIsSentToAnOlderNode:
   test_package: internal/node
   tests: TestNodeSendsNothingToAPeerBelowTheMinimumVersion
 
-RaftStreamIsDialedToAnOlderNode:
-  package: internal/rpc/transport
-  original: m.config.FallbackProtocol, m.config.CheckFallback)
-  replacement: m.config.FallbackProtocol, nil)
-  test_package: internal/node
-  tests: TestNodeSendsNothingToAPeerBelowTheMinimumVersion
-
 CallOfAnOlderNodeIsAccepted:
   package: internal/rpc/versioncheck
-  original: return c.CheckAddress(ctx, caller.Address)
-  replacement: return nil
+  original: strings.HasPrefix(userAgent, transport.UserAgent)
+  replacement: strings.HasPrefix(userAgent, transport.UserAgent[:0])
   test_package: internal/node
-  tests: TestNodeAcceptsNothingFromAPeerBelowTheMinimumVersion
-
-RaftStreamOfAnOlderNodeIsAccepted:
-  package: internal/node
-  original: V4RaftProtocol, n.acceptV4RaftStream)
-  replacement: V4RaftProtocol, n.acceptRaftStream)
   tests: TestNodeAcceptsNothingFromAPeerBelowTheMinimumVersion
 
 NodeStartsBesideAnOlderMember:
@@ -34,7 +21,7 @@ NodeStartsBesideAnOlderMember:
 
 LeaderServesBelowTheMinimumVersion:
   package: internal/cell
-  original: getVersion := func(string) uint32 { return peerpb.MinProtocol }
+  original: getVersion := func(string) uint32 { return peerpb.MinCellProtocol }
   replacement: getVersion := func(string) uint32 { return 0 }
   tests: TestDeadlineStaysPassedAfterARecoveryOfAStateBeforeProtocolV4
 
