@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -160,17 +162,30 @@ func (b *StagedBatch) evaluateEntry(transaction *storage.Transaction, e *entry) 
 	for _, table := range b.tables {
 		transaction.IngestTable(table)
 	}
+	importer := e.results.NewImporter(transaction, dedup.SourceTimes{
+		CellTimeOffset: batch.SourceTime - e.time, FindSpanTimeOffset: batch.findElapsedTimeOffset,
+	})
 	for operation, err := range batch.Changes.All() {
 		if err != nil {
 			return err
 		}
 		if operation.Key[0] != dedup.Keyspace {
 			operation.ApplyTo(transaction)
-		} else if err := e.results.Import(operation.Key, operation.Value, batch.SourceTime-e.time); err != nil {
+		} else if err := importer.ImportPage(operation.Key, operation.Value); err != nil {
 			return err
 		}
 	}
 	return writeReceipt(transaction, move, receipt)
+}
+
+// findElapsedTimeOffset returns the lowest one among the source's records of the bucket with routing key key.
+func (b *Batch) findElapsedTimeOffset(key routing.Key) (lowest time.Duration, isKnown bool) {
+	for _, record := range b.SourceRecords {
+		if record.Span.TouchesBucket(key) && (!isKnown || record.GetElapsedTimeOffset() < lowest) {
+			lowest, isKnown = record.GetElapsedTimeOffset(), true
+		}
+	}
+	return lowest, isKnown
 }
 
 // abandonTables discards any incomplete table that a node of protocol version 1 has logged for move.

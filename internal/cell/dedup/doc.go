@@ -12,6 +12,8 @@
 //	outcome  flags (1), the expiry time (8) if it is dated, the hash of an offered
 //	       location (4) if it is flagged, an encoded Response or Error
 //
+// The table only selects the pages to read. It never decides that two results are the same.
+//
 // A page expires by cell time, which the caller supplies. A dated result also expires by
 // the time of its span, so a copy that a move has left in another cell never outlives it.
 package dedup

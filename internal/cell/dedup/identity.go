@@ -2,13 +2,11 @@ package dedup
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/dchest/siphash"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -64,55 +62,4 @@ func Identify(key routing.Key, request *cellindexv1.Request) Identity {
 	_, _ = request.MarshalToSizedBufferVT(*buffer)
 	identity.fingerprint = computeFingerprint(*buffer)
 	return identity
-}
-
-// methodLayout names the fields of a request message that are not hashed in order.
-type methodLayout struct {
-	deadlineField, historyField, partitionField protowire.Number
-	// mapFields are encoded in random order.
-	mapFields []protowire.Number
-}
-
-// methodLayouts is keyed by the field numbers of the Request envelope.
-var methodLayouts = sync.OnceValue(func() map[protowire.Number]methodLayout {
-	layouts := map[protowire.Number]methodLayout{}
-	methods := (*cellindexv1.Request)(nil).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
-	for i := range methods.Len() {
-		var layout methodLayout
-		fields := methods.Get(i).Message().Fields()
-		for j := range fields.Len() {
-			switch field := fields.Get(j); {
-			case field.IsMap():
-				layout.mapFields = append(layout.mapFields, field.Number())
-			case field.Name() == "commit_deadline":
-				layout.deadlineField = field.Number()
-			case field.Name() == "history_id":
-				layout.historyField = field.Number()
-			case field.Name() == "partition_key":
-				layout.partitionField = field.Number()
-			}
-		}
-		layouts[methods.Get(i).Number()] = layout
-	}
-	return layouts
-})
-
-func computeFingerprint(envelope []byte) uint64 {
-	const oddMultiplier = 0x9e3779b97f4a7c15
-	method, _, tagSize := protowire.ConsumeTag(envelope)
-	fields, _ := protowire.ConsumeBytes(envelope[tagSize:])
-	layout := methodLayouts()[method]
-	ordered, unordered := uint64(method), uint64(0)
-	for {
-		number, _, size := protowire.ConsumeField(fields)
-		switch {
-		case size < 0:
-			return ordered + unordered
-		case slices.Contains(layout.mapFields, number):
-			unordered += xxhash.Sum64(fields[:size])
-		case number != layout.deadlineField && number != layout.historyField && number != layout.partitionField:
-			ordered = bits.RotateLeft64(ordered*oddMultiplier, 31) + xxhash.Sum64(fields[:size])
-		}
-		fields = fields[size:]
-	}
 }

@@ -118,6 +118,14 @@ type outcome struct {
 	message      []byte
 }
 
+// getExpiryTime returns a cell time. timeOffset is the current Retention.TimeOffset of the result's span.
+func (o outcome) getExpiryTime(pageSlot slot, timeOffset time.Duration) time.Duration {
+	if o.flags&flagDated == 0 {
+		return pageSlot.endTime()
+	}
+	return min(pageSlot.endTime(), o.expiryTime-timeOffset)
+}
+
 // mayHaveLocation is true for the encoding before protocol version 4, which has no locationHash.
 func (o outcome) mayHaveLocation(locationHash uint32) bool {
 	return o.flags&flagDated == 0 || o.locationHash == locationHash

@@ -56,11 +56,8 @@ func (r *Results) findIdentity(reader kv.Reader, identity Identity, timeOffset t
 	var decodeErr error
 	for id := range r.table.findPages(identity.requestHash) {
 		err := r.scanRequest(reader, id, identity, func(candidate item) {
-			stored, expiryTime := candidate.decodeOutcome(), id.slot.endTime()
-			// A page lasts longer than its results if this cell was down while another owned their span.
-			if stored.flags&flagDated != 0 {
-				expiryTime = min(expiryTime, stored.expiryTime-timeOffset)
-			}
+			stored := candidate.decodeOutcome()
+			expiryTime := stored.getExpiryTime(id.slot, timeOffset)
 			covered, err := stored.decodeCoveredKeys()
 			decodeErr = cmp.Or(decodeErr, err)
 			switch {

@@ -51,15 +51,24 @@ func parsePageKey(key []byte) (pageID, error) {
 
 // scanPage calls visit for each item of page.
 func scanPage(page []byte, visit func(item)) error {
-	for remaining := page; len(remaining) > 0; {
-		outcome, size := protowire.ConsumeBytes(remaining[min(identitySize, len(remaining)):])
-		if len(outcome) == 0 || len(outcome) < outcomeFlags(outcome[0]).getHeaderSize() {
-			return fmt.Errorf("%w: invalid item at offset %d of %d", ErrCorrupt, len(page)-len(remaining), len(page))
+	for offset := 0; offset < len(page); {
+		result, err := readItem(page, offset)
+		if err != nil {
+			return err
 		}
-		visit(remaining[:identitySize+size])
-		remaining = remaining[identitySize+size:]
+		visit(result)
+		offset += len(result)
 	}
 	return nil
+}
+
+// readItem returns the item of page that starts at offset.
+func readItem(page []byte, offset int) (item, error) {
+	outcome, size := protowire.ConsumeBytes(page[min(offset+identitySize, len(page)):])
+	if len(outcome) == 0 || len(outcome) < outcomeFlags(outcome[0]).getHeaderSize() {
+		return nil, fmt.Errorf("%w: invalid item at offset %d of %d", ErrCorrupt, offset, len(page))
+	}
+	return page[offset : offset+identitySize+size], nil
 }
 
 // IsWrittenAfter reports whether key is that of a page from an entry after the recent one at sequence.
@@ -79,7 +88,7 @@ func FilterPage(buffer, page []byte, span routing.Span) ([]byte, error) {
 	return buffer, err
 }
 
-// CheckPage returns an error unless Results.Import can decode key and page.
+// CheckPage returns an error unless Importer.ImportPage can decode key and page.
 func CheckPage(key, page []byte) error {
 	_, err := parsePageKey(key)
 	return errors.Join(err, scanPage(page, func(item) {}))

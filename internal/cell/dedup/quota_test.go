@@ -30,7 +30,7 @@ func TestBusyAccountIsRefusedBeforeAnyOther(t *testing.T) {
 	afterFailover.quota.capacity = capacity
 	require.ErrorIs(t, afterFailover.CheckCapacity(busy), cellindexv1.Error_OVERLOADED)
 	require.Nil(t, afterFailover.CheckCapacity(lowRate))
-	afterFailover.BeginEntry(2, window+slotDuration)
+	afterFailover.BeginEntry(2, window+window/lifetimeToMarginRatio+slotDuration)
 	require.Nil(t, afterFailover.CheckCapacity(busy))
 	require.Empty(t, afterFailover.quota.shardCounts)
 }
@@ -44,8 +44,9 @@ func TestRoundTripsOfASpanCountEachResultOnce(t *testing.T) {
 	for trip := range 3 {
 		results.BeginEntry(uint64(resultCount+trip), 0)
 		for _, page := range pages {
-			// Each conversion of an expiry time rounds it up.
-			require.NoError(t, results.Import(page.Key, page.Value, -time.Duration(trip)*time.Second))
+			// The span's time has stood still in the other cell.
+			importer := newImporter(results, store, -time.Duration(trip)*time.Second)
+			require.NoError(t, importer.ImportPage(page.Key, page.Value))
 		}
 		results.Flush(store)
 		require.Equal(t, resultCount, results.Count())
@@ -63,7 +64,7 @@ func TestImportBeyondTheCapacityLeavesRoomForOtherAccounts(t *testing.T) {
 	results := mustLoad(t, kvtest.NewStore(), 0)
 	results.quota.capacity = capacity
 	for pages := source.Pairs(); results.CanImport(); pages = pages[1:] {
-		require.NoError(t, results.Import(pages[0].Key, pages[0].Value, 0))
+		require.NoError(t, newImporter(results, nil, 0).ImportPage(pages[0].Key, pages[0].Value))
 	}
 	require.Greater(t, results.Count(), capacity)
 	require.ErrorIs(t, results.CheckCapacity(routing.Key{1}), cellindexv1.Error_OVERLOADED)

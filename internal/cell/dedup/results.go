@@ -13,6 +13,10 @@ import (
 // range tombstone slows every read of the memtable that holds it, so they are rare.
 const deletionSlotCount = slot(30 * time.Second / slotDuration)
 
+// lifetimeToMarginRatio sets the margin by which a page outlasts its results: 9 s for 10 minutes. A span's time
+// falls behind with each move, so without a margin a span that returns would need a new copy of each result.
+const lifetimeToMarginRatio = 64
+
 // Results is a leader's access to the retained results. It reflects evaluated
 // entries, so it is valid for one term. It is not safe for concurrent use.
 type Results struct {
@@ -58,7 +62,7 @@ func Load(reader kv.Reader, now time.Duration) (*Results, error) {
 	}
 	// Only indexItem, which is slower, counts equal items once.
 	r = newResults(now)
-	return r, scanUnexpired(reader, now, func(result item, page pageID) { r.indexItem(result, page) })
+	return r, scanUnexpired(reader, now, r.indexItem)
 }
 
 func scanUnexpired(reader kv.Reader, now time.Duration, visit func(item, pageID)) error {
@@ -99,45 +103,31 @@ func (r *Results) BeginEntry(sequence uint64, now time.Duration) {
 // Add retains result.
 func (r *Results) Add(identity Identity, result Result, retention Retention) (err error) {
 	if r.itemBuffer, err = appendItem(r.itemBuffer[:0], identity, result, retention); err == nil {
-		r.storeItem(r.itemBuffer, getSlot(retention.ExpiryTime))
+		r.storeItem(r.itemBuffer, retention.ExpiryTime)
 	}
 	return err
 }
 
-// CanImport reports whether the cell has room for the results of a batch of a move.
-func (r *Results) CanImport() bool { return r.quota.canImport() }
-
-// Import retains the results of a page of another cell, whose cell time is
-// timeOffset ahead of this cell's.
-func (r *Results) Import(key, items []byte, timeOffset time.Duration) error {
-	sourceID, err := parsePageKey(key)
-	localSlot := getSlot(sourceID.slot.endTime() - timeOffset)
-	if err != nil || localSlot < r.table.firstSlot {
-		return err
-	}
-	return scanPage(items, func(result item) { r.storeItem(result, localSlot) })
+// storeItem adds result to a page that lasts beyond the cell time expiryTime.
+func (r *Results) storeItem(result item, expiryTime time.Duration) {
+	expiry := getSlot(expiryTime + (expiryTime-r.now)/lifetimeToMarginRatio)
+	r.indexItem(result, pageID{expiry, r.sequence})
+	page := r.getPendingPage(expiry)
+	page.items = append(page.items, result...)
 }
 
-func (r *Results) storeItem(result item, expiry slot) {
-	if r.indexItem(result, pageID{expiry, r.sequence}) {
-		page := r.getPendingPage(expiry)
-		page.items = append(page.items, result...)
-	}
-}
-
-// indexItem records that page holds result, unless an equal item is retained as long.
-// Equal items count once, so a span that returns does not add to its results.
-func (r *Results) indexItem(result item, page pageID) (isIndexed bool) {
+// indexItem records that page holds result. Items with equal tags count once in the quota, so a span that
+// returns does not add to its results.
+func (r *Results) indexItem(result item, page pageID) {
 	contentHash, weight := result.summarizeContent()
-	previous, hasPrevious := r.table.upsert(result.requestHash(), contentHash, page)
+	previous, hasPrevious := r.table.insert(result.requestHash(), contentHash, page)
 	if hasPrevious && previous >= page.slot {
-		return false
+		return
 	}
 	if hasPrevious {
 		r.quota.addResult(result.routingKey(), previous, -weight)
 	}
 	r.quota.addResult(result.routingKey(), page.slot, weight)
-	return true
 }
 
 // DeferredSize returns the size of the pages that Flush would write.

@@ -107,7 +107,7 @@ func TestImportKeepsTheResultsOfOneSpanOnAnotherClock(t *testing.T) {
 	for _, page := range source.Pairs() {
 		share, err := FilterPage(nil, page.Value, routing.SingleKeySpan(routing.Key{1}))
 		require.NoError(t, err)
-		require.NoError(t, results.Import(page.Key, share, -destinationTime))
+		require.NoError(t, newImporter(results, destination, -destinationTime).ImportPage(page.Key, share))
 	}
 	results.Flush(destination)
 
@@ -128,7 +128,7 @@ func TestSpanThatReturnsToACellDoesNotDuplicateItsResults(t *testing.T) {
 	addResults(t, results, store, resultCount, 10*time.Second)
 	results.BeginEntry(resultCount+1, 0)
 	for _, page := range store.Pairs() {
-		require.NoError(t, results.Import(page.Key, page.Value, slotDuration))
+		require.NoError(t, newImporter(results, store, slotDuration).ImportPage(page.Key, page.Value))
 	}
 	require.Equal(t, resultCount, results.Count())
 	require.Zero(t, results.DeferredSize())

@@ -54,24 +54,20 @@ func (t *table) locateShard(requestHash [2]uint64) (_ *shard, tag uint64) {
 	return &t.shards[hash%shardCount], hash&^contentMask | 1
 }
 
-// upsert maps an item to page, unless its unexpired entry has the same slot or a later one. It
-// returns the slot of that entry.
-// Only tags are compared, so in a full table one call in 2^48 takes another request's entry.
-func (t *table) upsert(requestHash [2]uint64, contentHash uint64, page pageID) (previous slot, hasPrevious bool) {
+// insert maps an item to page. It returns the latest unexpired slot that had an entry with the same tag.
+// An equal tag only suggests an equal item: two results of one request differ in it by 19 bits.
+func (t *table) insert(requestHash [2]uint64, contentHash uint64, page pageID) (previous slot, hasPrevious bool) {
 	s, tag := t.locateItem(requestHash, contentHash)
 	if s.usedCount*4 >= len(s.entries)*3 {
 		s.rebuild(t.firstSlot)
 	}
 	for i := s.getFirstIndex(tag); s.entries[i].tag != 0; i = s.getNextIndex(i) {
-		if entry := &s.entries[i]; entry.tag == tag && entry.page.slot >= t.firstSlot {
-			if previous = entry.page.slot; previous < page.slot {
-				entry.page = page
-			}
-			return previous, true
+		if entry := s.entries[i]; entry.tag == tag && entry.page.slot >= t.firstSlot {
+			previous, hasPrevious = max(previous, entry.page.slot), true
 		}
 	}
 	s.insert(tableEntry{tag, page})
-	return 0, false
+	return previous, hasPrevious
 }
 
 // stageInsert adds an entry to a new table, which is unusable until indexStaged.
@@ -93,14 +89,24 @@ func (t *table) indexStaged() (hasEqualTags bool) {
 
 // findPages yields each unexpired page that may hold requestHash.
 func (t *table) findPages(requestHash [2]uint64) iter.Seq[pageID] {
+	s, tag := t.locateShard(requestHash)
+	return s.findPages(tag, contentMask, t.firstSlot)
+}
+
+// findCopies yields each page from firstSlot onwards that may hold the item with these hashes.
+func (t *table) findCopies(requestHash [2]uint64, contentHash uint64, firstSlot slot) iter.Seq[pageID] {
+	s, tag := t.locateItem(requestHash, contentHash)
+	return s.findPages(tag, 0, firstSlot)
+}
+
+func (s *shard) findPages(tag, ignoredBits uint64, firstSlot slot) iter.Seq[pageID] {
 	return func(yield func(pageID) bool) {
-		s, tag := t.locateShard(requestHash)
 		if s.usedCount == 0 {
 			return
 		}
 		for i := s.getFirstIndex(tag); s.entries[i].tag != 0; i = s.getNextIndex(i) {
 			entry := s.entries[i]
-			if entry.tag&^contentMask == tag && entry.page.slot >= t.firstSlot && !yield(entry.page) {
+			if entry.tag&^ignoredBits == tag && entry.page.slot >= firstSlot && !yield(entry.page) {
 				return
 			}
 		}

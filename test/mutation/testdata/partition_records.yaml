@@ -140,10 +140,9 @@ RetriedDeleteObjectsRepeatsEntries:
 
 PartialResultsCountAsCopies:
   package: internal/cell/dedup
-  original: 'contentHash ^= xxhash.Sum64(stored.message)'
-  replacement: '_ = xxhash.Sum64'
-  tests: TestRetriedDeleteObjectsAppliesEachEntryOnce
-  test_package: internal/cell
+  original: 'if bytes.Equal(stored, expected) {'
+  replacement: 'if bytes.Equal(stored[:identitySize], expected[:identitySize]) {'
+  tests: TestResultsOfManyPartitionsSurviveEqualTags
 
 RefusalOfAClosedPartitionIsRetained:
   package: internal/cell
