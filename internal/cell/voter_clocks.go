@@ -25,7 +25,7 @@ const (
 var errNeedsClocks = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, index.ErrNeedsClocks.Error())
 
 var errClocksUnavailable = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE,
-	"Object Lock needs the wall clocks of a majority of the cell's voters, which did not answer")
+	"the call needs the wall clocks of a majority of the cell's voters, which did not answer")
 
 // clockReading is the result of one query of the voters' clocks.
 type clockReading struct {

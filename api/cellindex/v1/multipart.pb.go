@@ -690,8 +690,11 @@ type AbortMultipartUploadRequest struct {
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	UploadId       string                 `protobuf:"bytes,7,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These are as in DeleteObjectRequest.
+	IfConfigurationRevision *uint64 `protobuf:"varint,8,opt,name=if_configuration_revision,json=ifConfigurationRevision,proto3,oneof" json:"if_configuration_revision,omitempty"`
+	NotBeforeMs             int64   `protobuf:"varint,9,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"not_before_ms,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *AbortMultipartUploadRequest) Reset() {
@@ -778,6 +781,20 @@ func (x *AbortMultipartUploadRequest) GetUploadId() string {
 		return x.UploadId
 	}
 	return ""
+}
+
+func (x *AbortMultipartUploadRequest) GetIfConfigurationRevision() uint64 {
+	if x != nil && x.IfConfigurationRevision != nil {
+		return *x.IfConfigurationRevision
+	}
+	return 0
+}
+
+func (x *AbortMultipartUploadRequest) GetNotBeforeMs() int64 {
+	if x != nil {
+		return x.NotBeforeMs
+	}
+	return 0
 }
 
 type AbortMultipartUploadResponse struct {
@@ -1331,7 +1348,7 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x19\n" +
 	"\bwrite_id\x18\x04 \x01(\x03R\awriteId\x125\n" +
-	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\x82\x02\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\x85\x03\n" +
 	"\x1bAbortMultipartUploadRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -1342,7 +1359,10 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1b\n" +
-	"\tupload_id\x18\a \x01(\tR\buploadId\"U\n" +
+	"\tupload_id\x18\a \x01(\tR\buploadId\x12?\n" +
+	"\x19if_configuration_revision\x18\b \x01(\x04H\x00R\x17ifConfigurationRevision\x88\x01\x01\x12\"\n" +
+	"\rnot_before_ms\x18\t \x01(\x03R\vnotBeforeMsB\x1c\n" +
+	"\x1a_if_configuration_revision\"U\n" +
 	"\x1cAbortMultipartUploadResponse\x125\n" +
 	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xd1\x01\n" +
 	"\x10ListPartsRequest\x12\x18\n" +
@@ -1442,6 +1462,7 @@ func file_api_cellindex_v1_multipart_proto_init() {
 	}
 	file_api_cellindex_v1_object_proto_init()
 	file_api_cellindex_v1_object_lock_proto_init()
+	file_api_cellindex_v1_multipart_proto_msgTypes[7].OneofWrappers = []any{}
 	file_api_cellindex_v1_multipart_proto_msgTypes[9].OneofWrappers = []any{}
 	file_api_cellindex_v1_multipart_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}

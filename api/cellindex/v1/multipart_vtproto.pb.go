@@ -220,6 +220,11 @@ func (m *AbortMultipartUploadRequest) CloneVT() *AbortMultipartUploadRequest {
 	r.BucketId = m.BucketId
 	r.Key = m.Key
 	r.UploadId = m.UploadId
+	r.NotBeforeMs = m.NotBeforeMs
+	if rhs := m.IfConfigurationRevision; rhs != nil {
+		tmpVal := *rhs
+		r.IfConfigurationRevision = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -701,6 +706,12 @@ func (this *AbortMultipartUploadRequest) EqualVT(that *AbortMultipartUploadReque
 		return false
 	}
 	if this.UploadId != that.UploadId {
+		return false
+	}
+	if p, q := this.IfConfigurationRevision, that.IfConfigurationRevision; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.NotBeforeMs != that.NotBeforeMs {
 		return false
 	}
 	if this.HistoryId != that.HistoryId {
@@ -1563,6 +1574,16 @@ func (m *AbortMultipartUploadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, 
 		i--
 		dAtA[i] = 0xf1
 	}
+	if m.NotBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotBeforeMs))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.IfConfigurationRevision != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfConfigurationRevision))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.UploadId) > 0 {
 		i -= len(m.UploadId)
 		copy(dAtA[i:], m.UploadId)
@@ -2321,6 +2342,12 @@ func (m *AbortMultipartUploadRequest) SizeVT() (n int) {
 	l = len(m.UploadId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IfConfigurationRevision != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfConfigurationRevision))
+	}
+	if m.NotBeforeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NotBeforeMs))
 	}
 	if m.HistoryId != 0 {
 		n += 10
@@ -4564,6 +4591,45 @@ func (m *AbortMultipartUploadRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UploadId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfConfigurationRevision", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfConfigurationRevision = &v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotBeforeMs", wireType)
+			}
+			m.NotBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)

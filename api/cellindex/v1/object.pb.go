@@ -1286,6 +1286,15 @@ type DeleteObjectRequest struct {
 	IfNoncurrent bool `protobuf:"varint,14,opt,name=if_noncurrent,json=ifNoncurrent,proto3" json:"if_noncurrent,omitempty"`
 	// If set, the call fails with PRECONDITION_FAILED unless GetBucketConfiguration would return this revision.
 	IfConfigurationRevision *uint64 `protobuf:"varint,15,opt,name=if_configuration_revision,json=ifConfigurationRevision,proto3,oneof" json:"if_configuration_revision,omitempty"`
+	// The next three need version_id, and fail with PRECONDITION_FAILED.
+	// The key has a newer entry with this write ID, so version_id has been noncurrent since that write.
+	IfSupersededByWriteId int64 `protobuf:"varint,16,opt,name=if_superseded_by_write_id,json=ifSupersededByWriteId,proto3" json:"if_superseded_by_write_id,omitempty"`
+	// Each is the write ID of a newer entry that is noncurrent too. A request has at most 4,000 in all its entries.
+	IfNewerNoncurrentWriteIds []int64 `protobuf:"varint,17,rep,packed,name=if_newer_noncurrent_write_ids,json=ifNewerNoncurrentWriteIds,proto3" json:"if_newer_noncurrent_write_ids,omitempty"`
+	// The key has no other version or delete marker.
+	IfOnlyEntry bool `protobuf:"varint,18,opt,name=if_only_entry,json=ifOnlyEntry,proto3" json:"if_only_entry,omitempty"`
+	// Fails with PRECONDITION_FAILED until the clocks of a majority of the cell's voters have reached this Unix time.
+	NotBeforeMs int64 `protobuf:"varint,19,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"not_before_ms,omitempty"`
 	// As in PutVersionRequest.
 	StandbyWriterId uint64 `protobuf:"fixed64,29,opt,name=standby_writer_id,json=standbyWriterId,proto3" json:"standby_writer_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1430,6 +1439,34 @@ func (x *DeleteObjectRequest) GetIfNoncurrent() bool {
 func (x *DeleteObjectRequest) GetIfConfigurationRevision() uint64 {
 	if x != nil && x.IfConfigurationRevision != nil {
 		return *x.IfConfigurationRevision
+	}
+	return 0
+}
+
+func (x *DeleteObjectRequest) GetIfSupersededByWriteId() int64 {
+	if x != nil {
+		return x.IfSupersededByWriteId
+	}
+	return 0
+}
+
+func (x *DeleteObjectRequest) GetIfNewerNoncurrentWriteIds() []int64 {
+	if x != nil {
+		return x.IfNewerNoncurrentWriteIds
+	}
+	return nil
+}
+
+func (x *DeleteObjectRequest) GetIfOnlyEntry() bool {
+	if x != nil {
+		return x.IfOnlyEntry
+	}
+	return false
+}
+
+func (x *DeleteObjectRequest) GetNotBeforeMs() int64 {
+	if x != nil {
+		return x.NotBeforeMs
 	}
 	return 0
 }
@@ -1656,14 +1693,18 @@ type ObjectIdentifier struct {
 	Key       string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	VersionId string                 `protobuf:"bytes,2,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// As in DeleteObjectRequest.
-	IfMatch               string   `protobuf:"bytes,3,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
-	IfMatchSize           *int64   `protobuf:"varint,4,opt,name=if_match_size,json=ifMatchSize,proto3,oneof" json:"if_match_size,omitempty"`
-	IfMatchLastModifiedMs *int64   `protobuf:"varint,5,opt,name=if_match_last_modified_ms,json=ifMatchLastModifiedMs,proto3,oneof" json:"if_match_last_modified_ms,omitempty"`
-	IfMatchWriteId        *int64   `protobuf:"varint,6,opt,name=if_match_write_id,json=ifMatchWriteId,proto3,oneof" json:"if_match_write_id,omitempty"`
-	IfMatchTags           *TagList `protobuf:"bytes,7,opt,name=if_match_tags,json=ifMatchTags,proto3" json:"if_match_tags,omitempty"`
-	IfNoncurrent          bool     `protobuf:"varint,8,opt,name=if_noncurrent,json=ifNoncurrent,proto3" json:"if_noncurrent,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	IfMatch                   string   `protobuf:"bytes,3,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
+	IfMatchSize               *int64   `protobuf:"varint,4,opt,name=if_match_size,json=ifMatchSize,proto3,oneof" json:"if_match_size,omitempty"`
+	IfMatchLastModifiedMs     *int64   `protobuf:"varint,5,opt,name=if_match_last_modified_ms,json=ifMatchLastModifiedMs,proto3,oneof" json:"if_match_last_modified_ms,omitempty"`
+	IfMatchWriteId            *int64   `protobuf:"varint,6,opt,name=if_match_write_id,json=ifMatchWriteId,proto3,oneof" json:"if_match_write_id,omitempty"`
+	IfMatchTags               *TagList `protobuf:"bytes,7,opt,name=if_match_tags,json=ifMatchTags,proto3" json:"if_match_tags,omitempty"`
+	IfNoncurrent              bool     `protobuf:"varint,8,opt,name=if_noncurrent,json=ifNoncurrent,proto3" json:"if_noncurrent,omitempty"`
+	IfSupersededByWriteId     int64    `protobuf:"varint,9,opt,name=if_superseded_by_write_id,json=ifSupersededByWriteId,proto3" json:"if_superseded_by_write_id,omitempty"`
+	IfNewerNoncurrentWriteIds []int64  `protobuf:"varint,10,rep,packed,name=if_newer_noncurrent_write_ids,json=ifNewerNoncurrentWriteIds,proto3" json:"if_newer_noncurrent_write_ids,omitempty"`
+	IfOnlyEntry               bool     `protobuf:"varint,11,opt,name=if_only_entry,json=ifOnlyEntry,proto3" json:"if_only_entry,omitempty"`
+	NotBeforeMs               int64    `protobuf:"varint,12,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"not_before_ms,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *ObjectIdentifier) Reset() {
@@ -1750,6 +1791,34 @@ func (x *ObjectIdentifier) GetIfNoncurrent() bool {
 		return x.IfNoncurrent
 	}
 	return false
+}
+
+func (x *ObjectIdentifier) GetIfSupersededByWriteId() int64 {
+	if x != nil {
+		return x.IfSupersededByWriteId
+	}
+	return 0
+}
+
+func (x *ObjectIdentifier) GetIfNewerNoncurrentWriteIds() []int64 {
+	if x != nil {
+		return x.IfNewerNoncurrentWriteIds
+	}
+	return nil
+}
+
+func (x *ObjectIdentifier) GetIfOnlyEntry() bool {
+	if x != nil {
+		return x.IfOnlyEntry
+	}
+	return false
+}
+
+func (x *ObjectIdentifier) GetNotBeforeMs() int64 {
+	if x != nil {
+		return x.NotBeforeMs
+	}
+	return 0
 }
 
 type DeleteObjectsResponse struct {
@@ -2930,11 +2999,12 @@ func (x *ListObjectVersionsRequest) GetIncludeDetails() bool {
 type ListObjectVersionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Versions and delete markers by key, then newest first.
-	Versions            []*ObjectSummary `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
-	CommonPrefixes      []string         `protobuf:"bytes,2,rep,name=common_prefixes,json=commonPrefixes,proto3" json:"common_prefixes,omitempty"`
-	IsTruncated         bool             `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	NextKeyMarker       string           `protobuf:"bytes,4,opt,name=next_key_marker,json=nextKeyMarker,proto3" json:"next_key_marker,omitempty"`
-	NextVersionIdMarker string           `protobuf:"bytes,5,opt,name=next_version_id_marker,json=nextVersionIdMarker,proto3" json:"next_version_id_marker,omitempty"`
+	Versions       []*ObjectSummary `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	CommonPrefixes []string         `protobuf:"bytes,2,rep,name=common_prefixes,json=commonPrefixes,proto3" json:"common_prefixes,omitempty"`
+	IsTruncated    bool             `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	NextKeyMarker  string           `protobuf:"bytes,4,opt,name=next_key_marker,json=nextKeyMarker,proto3" json:"next_key_marker,omitempty"`
+	// The position after the last entry. It can differ from that entry's version_id, and can be empty.
+	NextVersionIdMarker string `protobuf:"bytes,5,opt,name=next_version_id_marker,json=nextVersionIdMarker,proto3" json:"next_version_id_marker,omitempty"`
 	// As in ListObjectsResponse.
 	NextPartitionKey string `protobuf:"bytes,6,opt,name=next_partition_key,json=nextPartitionKey,proto3" json:"next_partition_key,omitempty"`
 	// The revision of GetBucketConfigurationResponse.
@@ -3153,7 +3223,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x11GetObjectResponse\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.cellindex.v1.ObjectR\x06object\x12(\n" +
 	"\x05parts\x18\x02 \x03(\v2\x12.cellindex.v1.PartR\x05parts\x125\n" +
-	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"\x8d\x06\n" +
+	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"\xd1\a\n" +
 	"\x13DeleteObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -3174,7 +3244,11 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x11bypass_governance\x18\f \x01(\bR\x10bypassGovernance\x129\n" +
 	"\rif_match_tags\x18\r \x01(\v2\x15.cellindex.v1.TagListR\vifMatchTags\x12#\n" +
 	"\rif_noncurrent\x18\x0e \x01(\bR\fifNoncurrent\x12?\n" +
-	"\x19if_configuration_revision\x18\x0f \x01(\x04H\x03R\x17ifConfigurationRevision\x88\x01\x01\x12*\n" +
+	"\x19if_configuration_revision\x18\x0f \x01(\x04H\x03R\x17ifConfigurationRevision\x88\x01\x01\x128\n" +
+	"\x19if_superseded_by_write_id\x18\x10 \x01(\x03R\x15ifSupersededByWriteId\x12@\n" +
+	"\x1dif_newer_noncurrent_write_ids\x18\x11 \x03(\x03R\x19ifNewerNoncurrentWriteIds\x12\"\n" +
+	"\rif_only_entry\x18\x12 \x01(\bR\vifOnlyEntry\x12\"\n" +
+	"\rnot_before_ms\x18\x13 \x01(\x03R\vnotBeforeMs\x12*\n" +
 	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterIdB\x10\n" +
 	"\x0e_if_match_sizeB\x1c\n" +
 	"\x1a_if_match_last_modified_msB\x14\n" +
@@ -3201,7 +3275,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x11bypass_governance\x18\b \x01(\bR\x10bypassGovernance\x12?\n" +
 	"\x19if_configuration_revision\x18\t \x01(\x04H\x00R\x17ifConfigurationRevision\x88\x01\x01\x12*\n" +
 	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterIdB\x1c\n" +
-	"\x1a_if_configuration_revision\"\x9c\x03\n" +
+	"\x1a_if_configuration_revision\"\xe0\x04\n" +
 	"\x10ObjectIdentifier\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -3211,7 +3285,12 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x19if_match_last_modified_ms\x18\x05 \x01(\x03H\x01R\x15ifMatchLastModifiedMs\x88\x01\x01\x12.\n" +
 	"\x11if_match_write_id\x18\x06 \x01(\x03H\x02R\x0eifMatchWriteId\x88\x01\x01\x129\n" +
 	"\rif_match_tags\x18\a \x01(\v2\x15.cellindex.v1.TagListR\vifMatchTags\x12#\n" +
-	"\rif_noncurrent\x18\b \x01(\bR\fifNoncurrentB\x10\n" +
+	"\rif_noncurrent\x18\b \x01(\bR\fifNoncurrent\x128\n" +
+	"\x19if_superseded_by_write_id\x18\t \x01(\x03R\x15ifSupersededByWriteId\x12@\n" +
+	"\x1dif_newer_noncurrent_write_ids\x18\n" +
+	" \x03(\x03R\x19ifNewerNoncurrentWriteIds\x12\"\n" +
+	"\rif_only_entry\x18\v \x01(\bR\vifOnlyEntry\x12\"\n" +
+	"\rnot_before_ms\x18\f \x01(\x03R\vnotBeforeMsB\x10\n" +
 	"\x0e_if_match_sizeB\x1c\n" +
 	"\x1a_if_match_last_modified_msB\x14\n" +
 	"\x12_if_match_write_id\"\xb6\x01\n" +

@@ -409,6 +409,9 @@ func (m *DeleteObjectRequest) CloneVT() *DeleteObjectRequest {
 	r.BypassGovernance = m.BypassGovernance
 	r.IfMatchTags = m.IfMatchTags.CloneVT()
 	r.IfNoncurrent = m.IfNoncurrent
+	r.IfSupersededByWriteId = m.IfSupersededByWriteId
+	r.IfOnlyEntry = m.IfOnlyEntry
+	r.NotBeforeMs = m.NotBeforeMs
 	r.StandbyWriterId = m.StandbyWriterId
 	if rhs := m.IfMatchSize; rhs != nil {
 		tmpVal := *rhs
@@ -425,6 +428,11 @@ func (m *DeleteObjectRequest) CloneVT() *DeleteObjectRequest {
 	if rhs := m.IfConfigurationRevision; rhs != nil {
 		tmpVal := *rhs
 		r.IfConfigurationRevision = &tmpVal
+	}
+	if rhs := m.IfNewerNoncurrentWriteIds; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IfNewerNoncurrentWriteIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -504,6 +512,9 @@ func (m *ObjectIdentifier) CloneVT() *ObjectIdentifier {
 	r.IfMatch = m.IfMatch
 	r.IfMatchTags = m.IfMatchTags.CloneVT()
 	r.IfNoncurrent = m.IfNoncurrent
+	r.IfSupersededByWriteId = m.IfSupersededByWriteId
+	r.IfOnlyEntry = m.IfOnlyEntry
+	r.NotBeforeMs = m.NotBeforeMs
 	if rhs := m.IfMatchSize; rhs != nil {
 		tmpVal := *rhs
 		r.IfMatchSize = &tmpVal
@@ -515,6 +526,11 @@ func (m *ObjectIdentifier) CloneVT() *ObjectIdentifier {
 	if rhs := m.IfMatchWriteId; rhs != nil {
 		tmpVal := *rhs
 		r.IfMatchWriteId = &tmpVal
+	}
+	if rhs := m.IfNewerNoncurrentWriteIds; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IfNewerNoncurrentWriteIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1524,6 +1540,24 @@ func (this *DeleteObjectRequest) EqualVT(that *DeleteObjectRequest) bool {
 	if p, q := this.IfConfigurationRevision, that.IfConfigurationRevision; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.IfSupersededByWriteId != that.IfSupersededByWriteId {
+		return false
+	}
+	if len(this.IfNewerNoncurrentWriteIds) != len(that.IfNewerNoncurrentWriteIds) {
+		return false
+	}
+	for i, vx := range this.IfNewerNoncurrentWriteIds {
+		vy := that.IfNewerNoncurrentWriteIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IfOnlyEntry != that.IfOnlyEntry {
+		return false
+	}
+	if this.NotBeforeMs != that.NotBeforeMs {
+		return false
+	}
 	if this.StandbyWriterId != that.StandbyWriterId {
 		return false
 	}
@@ -1662,6 +1696,24 @@ func (this *ObjectIdentifier) EqualVT(that *ObjectIdentifier) bool {
 		return false
 	}
 	if this.IfNoncurrent != that.IfNoncurrent {
+		return false
+	}
+	if this.IfSupersededByWriteId != that.IfSupersededByWriteId {
+		return false
+	}
+	if len(this.IfNewerNoncurrentWriteIds) != len(that.IfNewerNoncurrentWriteIds) {
+		return false
+	}
+	for i, vx := range this.IfNewerNoncurrentWriteIds {
+		vy := that.IfNewerNoncurrentWriteIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IfOnlyEntry != that.IfOnlyEntry {
+		return false
+	}
+	if this.NotBeforeMs != that.NotBeforeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3428,6 +3480,55 @@ func (m *DeleteObjectRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe9
 	}
+	if m.NotBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotBeforeMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.IfOnlyEntry {
+		i--
+		if m.IfOnlyEntry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.IfNewerNoncurrentWriteIds) > 0 {
+		var pksize2 int
+		for _, num := range m.IfNewerNoncurrentWriteIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.IfNewerNoncurrentWriteIds {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.IfSupersededByWriteId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfSupersededByWriteId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IfConfigurationRevision != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfConfigurationRevision))
 		i--
@@ -3752,6 +3853,47 @@ func (m *ObjectIdentifier) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NotBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotBeforeMs))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.IfOnlyEntry {
+		i--
+		if m.IfOnlyEntry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.IfNewerNoncurrentWriteIds) > 0 {
+		var pksize2 int
+		for _, num := range m.IfNewerNoncurrentWriteIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.IfNewerNoncurrentWriteIds {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.IfSupersededByWriteId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfSupersededByWriteId))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IfNoncurrent {
 		i--
@@ -5466,6 +5608,22 @@ func (m *DeleteObjectRequest) SizeVT() (n int) {
 	if m.IfConfigurationRevision != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfConfigurationRevision))
 	}
+	if m.IfSupersededByWriteId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IfSupersededByWriteId))
+	}
+	if len(m.IfNewerNoncurrentWriteIds) > 0 {
+		l = 0
+		for _, e := range m.IfNewerNoncurrentWriteIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IfOnlyEntry {
+		n += 3
+	}
+	if m.NotBeforeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NotBeforeMs))
+	}
 	if m.StandbyWriterId != 0 {
 		n += 10
 	}
@@ -5586,6 +5744,22 @@ func (m *ObjectIdentifier) SizeVT() (n int) {
 	}
 	if m.IfNoncurrent {
 		n += 2
+	}
+	if m.IfSupersededByWriteId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfSupersededByWriteId))
+	}
+	if len(m.IfNewerNoncurrentWriteIds) > 0 {
+		l = 0
+		for _, e := range m.IfNewerNoncurrentWriteIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IfOnlyEntry {
+		n += 2
+	}
+	if m.NotBeforeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NotBeforeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9956,6 +10130,140 @@ func (m *DeleteObjectRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfConfigurationRevision = &v
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfSupersededByWriteId", wireType)
+			}
+			m.IfSupersededByWriteId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfSupersededByWriteId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.IfNewerNoncurrentWriteIds = append(m.IfNewerNoncurrentWriteIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.IfNewerNoncurrentWriteIds) == 0 {
+					m.IfNewerNoncurrentWriteIds = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.IfNewerNoncurrentWriteIds = append(m.IfNewerNoncurrentWriteIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNewerNoncurrentWriteIds", wireType)
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfOnlyEntry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfOnlyEntry = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotBeforeMs", wireType)
+			}
+			m.NotBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 29:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StandbyWriterId", wireType)
@@ -10724,6 +11032,140 @@ func (m *ObjectIdentifier) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfNoncurrent = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfSupersededByWriteId", wireType)
+			}
+			m.IfSupersededByWriteId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfSupersededByWriteId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.IfNewerNoncurrentWriteIds = append(m.IfNewerNoncurrentWriteIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.IfNewerNoncurrentWriteIds) == 0 {
+					m.IfNewerNoncurrentWriteIds = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.IfNewerNoncurrentWriteIds = append(m.IfNewerNoncurrentWriteIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNewerNoncurrentWriteIds", wireType)
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfOnlyEntry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfOnlyEntry = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotBeforeMs", wireType)
+			}
+			m.NotBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,8 +32,12 @@ func estimateGetObjectCost(request *cellindexv1.GetObjectRequest) int {
 	return estimatePageCost(int32(min(request.Range.Length/minPartSize+2, maxPageSize)))
 }
 
+func estimateDeleteObjectCost(request *cellindexv1.DeleteObjectRequest) int {
+	return 1 + len(request.IfNewerNoncurrentWriteIds)
+}
+
 func estimateDeleteObjectsCost(request *cellindexv1.DeleteObjectsRequest) int {
-	return 1 + len(request.Objects)
+	return 1 + len(request.Objects) + countNewerWriteIDs(request)
 }
 
 func estimateCompletionCost(request *cellindexv1.CompleteMultipartUploadRequest) int {

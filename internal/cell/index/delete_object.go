@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -14,21 +15,22 @@ type deletion struct {
 	ifSize, ifLastModifiedMs, ifWriteID *int64
 	ifTags                              *cellindexv1.TagList
 	ifRevision                          *uint64
+	expiry                              expiryConditions
 
-	ifNoncurrent, bypassesGovernance bool
+	bypassesGovernance bool
 }
 
 func convertDeleteRequest(m *cellindexv1.DeleteObjectRequest) deletion {
 	return deletion{
 		m.Key, m.VersionId, m.IfMatch, m.IfMatchSize, m.IfMatchLastModifiedMs, m.IfMatchWriteId, m.IfMatchTags,
-		m.IfConfigurationRevision, m.IfNoncurrent, m.BypassGovernance,
+		m.IfConfigurationRevision, m, m.BypassGovernance,
 	}
 }
 
 func convertDeleteEntry(batch *cellindexv1.DeleteObjectsRequest, m *cellindexv1.ObjectIdentifier) deletion {
 	return deletion{
 		m.Key, m.VersionId, m.IfMatch, m.IfMatchSize, m.IfMatchLastModifiedMs, m.IfMatchWriteId, m.IfMatchTags,
-		batch.IfConfigurationRevision, m.IfNoncurrent, batch.BypassGovernance,
+		batch.IfConfigurationRevision, m, batch.BypassGovernance,
 	}
 }
 
@@ -80,7 +82,7 @@ func describeCoverage(response *cellindexv1.DeleteObjectsResponse, covered *cell
 }
 
 func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) (*cellindexv1.Response, error) {
-	if err := b.prepareBatchLockChecks(request); err != nil {
+	if err := cmp.Or(b.prepareBatchLockChecks(request), b.prepareBatchDueTimes(request)); err != nil {
 		return nil, err
 	}
 	response := &cellindexv1.DeleteObjectsResponse{}
@@ -134,6 +136,9 @@ func (b *bucketWriter) applyDeletion(requested deletion) (result deletionResult,
 		return result, err
 	}
 	if err := target.checkDeleteConditions(&requested); err != nil {
+		return result, err
+	}
+	if err := b.checkExpiryConditions(key, &target, requested.expiry); err != nil {
 		return result, err
 	}
 	if b.isVersioned() && versionID == "" {

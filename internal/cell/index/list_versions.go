@@ -32,15 +32,31 @@ func (b *bucketReader) listObjectVersions(
 		response.NextKeyMarker = found.lastCommonPrefix
 		if response.NextKeyMarker == "" {
 			response.NextKeyMarker = versions.result.getLastKey()
-			response.NextVersionIdMarker = versions.lastCollected.formatID()
+			response.NextVersionIdMarker = b.formatVersionMarker(response.NextKeyMarker, &versions.lastCollected)
 		}
 	}
 	return response.Envelope(), nil
 }
 
+// formatVersionMarker returns the position after last. The ID "null" is no position in a versioned bucket,
+// because a write can pass it to a newer entry.
+func (b *bucketReader) formatVersionMarker(key string, last *version) string {
+	if !last.isNull || !b.isVersioned() {
+		return last.formatID()
+	}
+	if last.sequence == nullSlot {
+		return "" // The key has no older entry.
+	}
+	marker := last.sequence.String()
+	if resolved, err := b.findMarkerSequence(key, marker); err != nil || resolved != last.sequence {
+		return nullVersionID // An import has given that text to another entry as its ID.
+	}
+	return marker
+}
+
 // findMarkerSequence returns the sequence below which the entries of key remain
 // to be listed. A version ID gives it even if the version is gone. A null version
-// that is gone leaves no position, so the listing repeats the key.
+// that is gone leaves no position, so the listing repeats the key. formatVersionMarker avoids that.
 func (b *bucketReader) findMarkerSequence(key, versionID string) (sequence, error) {
 	switch versionID {
 	case "":

@@ -27,7 +27,7 @@ func init() {
 
 	defineMutation(checkPutObject, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
 		findPutOffer, prefetchPutObject, (*bucketWriter).putObject)
-	defineMutation(checkDeleteObject, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+	defineMutation(checkDeleteObject, estimateDeleteObjectCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchDeleteObject, (*bucketWriter).deleteObject)
 	defineMutation(checkDeleteObjects, estimateDeleteObjectsCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchDeleteObjects, (*bucketWriter).deleteObjects)

@@ -107,8 +107,7 @@ func (e *entry) checkDeleteConditions(requested *deletion) error {
 		e.checkAttribute(key, versionID, "size", requested.ifSize, e.size),
 		e.checkAttribute(key, versionID, "last_modified_ms", requested.ifLastModifiedMs, e.lastModifiedMs),
 		e.checkDeletedWriteID(key, versionID, requested.ifWriteID),
-		e.checkIfMatchTags(key, versionID, requested.ifTags),
-		e.checkIfNoncurrent(key, requested.ifNoncurrent))
+		e.checkIfMatchTags(key, versionID, requested.ifTags))
 }
 
 // checkDeletedWriteID also accepts a delete marker that versionID names. Its ID "null" can pass to a new version.
@@ -117,12 +116,4 @@ func (e *entry) checkDeletedWriteID(key, versionID string, expected *int64) erro
 		return nil
 	}
 	return e.checkAttribute(key, versionID, "write_id", expected, int64(e.writeID()))
-}
-
-func (e *entry) checkIfNoncurrent(key string, isRequired bool) error {
-	if !isRequired || !e.found || !e.isLatest {
-		return nil
-	}
-	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
-		"version %s is the latest of key %s, but if_noncurrent is set", e.formatID(), quoteValue(key))
 }

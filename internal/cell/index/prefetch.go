@@ -95,12 +95,14 @@ func prefetchPutObject(bucket bucketReader, request *cellindexv1.PutObjectReques
 
 func prefetchDeleteObject(bucket bucketReader, request *cellindexv1.DeleteObjectRequest) {
 	bucket.prefetchEntry(request.Key, request.VersionId)
+	bucket.prefetchNewerEntries(request.Key, request)
 }
 
 func prefetchDeleteObjects(bucket bucketReader, request *cellindexv1.DeleteObjectsRequest) {
 	for _, object := range request.Objects {
 		if bucket.containsKey(object.Key) {
 			bucket.prefetchEntry(object.Key, object.VersionId)
+			bucket.prefetchNewerEntries(object.Key, object)
 		}
 	}
 }

@@ -432,6 +432,14 @@ func (c *comparison) compareListVersions(t *rapid.T) {
 		}
 	}
 	last := [2]string{actual.NextKeyMarker, actual.NextVersionIdMarker}
+	if count := len(actual.Versions); count > 0 && actual.Versions[count-1].Key == actual.NextKeyMarker {
+		// The marker of a null entry is the text of its write ID, or empty if the key has no older entry.
+		listed, history := actual.Versions[count-1], c.histories[actual.NextKeyMarker]
+		isOldest := history[len(history)-1].id == listed.VersionId
+		if listed.VersionId == "null" && (last[1] == sequence(listed.WriteId).String() || (last[1] == "" && isOldest)) {
+			last[1] = "null"
+		}
+	}
 	require.Contains(t, expected, describePage(actual.Versions, actual.CommonPrefixes, actual.IsTruncated, last))
 	for _, listed := range actual.Versions {
 		source := c.findEntry(listed.Key, listed.VersionId)

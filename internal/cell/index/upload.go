@@ -112,6 +112,9 @@ func (b *bucketWriter) abortMultipartUpload(
 	if err != nil {
 		return nil, err
 	}
+	if err := b.checkAbortConditions(request); err != nil {
+		return nil, err
+	}
 	b.closeUpload(request.Key, &upload)
 	b.discardParts(request.Key, upload.sequence, upload.parts)
 	return (&cellindexv1.AbortMultipartUploadResponse{}).Envelope(), nil

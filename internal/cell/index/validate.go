@@ -109,14 +109,7 @@ func checkDeleteObject(m *cellindexv1.DeleteObjectRequest) error {
 		checkVersionAddress(m.Key, m.VersionId),
 		checkCondition("if_match", m.IfMatch),
 		checkTagCondition(m.IfMatchTags),
-		checkNoncurrentCondition(m.IfNoncurrent, m.VersionId))
-}
-
-func checkNoncurrentCondition(isSet bool, versionID string) error {
-	if isSet && versionID == "" {
-		return newInvalidArgument("if_noncurrent needs version_id")
-	}
-	return nil
+		validateExpiryConditions(m))
 }
 
 func checkPutObjectTagging(m *cellindexv1.PutObjectTaggingRequest) error {
@@ -147,7 +140,7 @@ func checkCompleteMultipartUpload(m *cellindexv1.CompleteMultipartUploadRequest)
 }
 
 func checkAbortMultipartUpload(m *cellindexv1.AbortMultipartUploadRequest) error {
-	return checkUploadAddress(m.Key, m.UploadId)
+	return cmp.Or(checkUploadAddress(m.Key, m.UploadId), checkNotNegative("not_before_ms", m.NotBeforeMs))
 }
 
 func checkListParts(m *cellindexv1.ListPartsRequest) error {
@@ -202,13 +195,13 @@ func checkDeleteObjects(request *cellindexv1.DeleteObjectsRequest) error {
 			checkText("version_id", object.GetVersionId(), maxIdentifierSize),
 			checkCondition("if_match", object.GetIfMatch()),
 			checkTagCondition(object.GetIfMatchTags()),
-			checkNoncurrentCondition(object.GetIfNoncurrent(), object.GetVersionId()),
+			validateExpiryConditions(object),
 		)
 		if err != nil {
 			return qualifyField("objects", i, err)
 		}
 	}
-	return nil
+	return checkNewerWriteIDCount(countNewerWriteIDs(request))
 }
 
 func checkCompletedParts(parts []*cellindexv1.CompletedPart) error {

@@ -12,8 +12,8 @@ RevisionIsNotStored:
 
 PromotedVersionIsExpired:
   package: internal/cell/index
-  original: 'if !isRequired || !e.found || !e.isLatest {'
-  replacement: 'if true {'
+  original: 'if conditions.GetIfNoncurrent() && target.isLatest {'
+  replacement: 'if false {'
   tests: TestExpiryFailsAfterAnyChangeSinceItsListing
 
 AttributeConditionIsIgnored:
