@@ -612,8 +612,10 @@ type DeleteBucketRequest struct {
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
 	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, the call fails with INVALID_BUCKET_STATE unless this is the BucketStandby.writer_id of the bucket.
+	StandbyWriterId uint64 `protobuf:"fixed64,29,opt,name=standby_writer_id,json=standbyWriterId,proto3" json:"standby_writer_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeleteBucketRequest) Reset() {
@@ -686,6 +688,13 @@ func (x *DeleteBucketRequest) GetBucketId() string {
 		return x.BucketId
 	}
 	return ""
+}
+
+func (x *DeleteBucketRequest) GetStandbyWriterId() uint64 {
+	if x != nil {
+		return x.StandbyWriterId
+	}
+	return 0
 }
 
 type DeleteBucketResponse struct {
@@ -2026,7 +2035,7 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12.\n" +
 	"\x13object_lock_enabled\x18\x06 \x01(\bR\x11objectLockEnabled\"3\n" +
 	"\x14CreateBucketResponse\x12\x1b\n" +
-	"\tbucket_id\x18\x01 \x01(\tR\bbucketId\"\xcb\x01\n" +
+	"\tbucket_id\x18\x01 \x01(\tR\bbucketId\"\xf7\x01\n" +
 	"\x13DeleteBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2035,7 +2044,8 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
-	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\"\x16\n" +
+	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12*\n" +
+	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"\x16\n" +
 	"\x14DeleteBucketResponse\"|\n" +
 	"\x10GetBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +

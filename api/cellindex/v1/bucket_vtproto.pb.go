@@ -183,6 +183,7 @@ func (m *DeleteBucketRequest) CloneVT() *DeleteBucketRequest {
 	r.CommitDeadline = m.CommitDeadline
 	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
+	r.StandbyWriterId = m.StandbyWriterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -804,6 +805,9 @@ func (this *DeleteBucketRequest) EqualVT(that *DeleteBucketRequest) bool {
 		return false
 	}
 	if this.BucketId != that.BucketId {
+		return false
+	}
+	if this.StandbyWriterId != that.StandbyWriterId {
 		return false
 	}
 	if this.HistoryId != that.HistoryId {
@@ -1822,6 +1826,14 @@ func (m *DeleteBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf1
+	}
+	if m.StandbyWriterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StandbyWriterId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe9
 	}
 	if len(m.BucketId) > 0 {
 		i -= len(m.BucketId)
@@ -3157,6 +3169,9 @@ func (m *DeleteBucketRequest) SizeVT() (n int) {
 	l = len(m.BucketId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StandbyWriterId != 0 {
+		n += 10
 	}
 	if m.HistoryId != 0 {
 		n += 10
@@ -4849,6 +4864,16 @@ func (m *DeleteBucketRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BucketId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 29:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyWriterId", wireType)
+			}
+			m.StandbyWriterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StandbyWriterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)

@@ -329,9 +329,11 @@ type PutBucketChangeFeedRequest struct {
 	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// False also deletes the retained changes.
-	Enabled       bool `protobuf:"varint,6,opt,name=enabled,proto3" json:"enabled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Enabled bool `protobuf:"varint,6,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	// If set, the call fails with INVALID_BUCKET_STATE unless this is the BucketStandby.writer_id of the bucket.
+	StandbyWriterId uint64 `protobuf:"fixed64,29,opt,name=standby_writer_id,json=standbyWriterId,proto3" json:"standby_writer_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PutBucketChangeFeedRequest) Reset() {
@@ -411,6 +413,13 @@ func (x *PutBucketChangeFeedRequest) GetEnabled() bool {
 		return x.Enabled
 	}
 	return false
+}
+
+func (x *PutBucketChangeFeedRequest) GetStandbyWriterId() uint64 {
+	if x != nil {
+		return x.StandbyWriterId
+	}
+	return 0
 }
 
 type PutBucketChangeFeedResponse struct {
@@ -682,7 +691,7 @@ const file_api_cellindex_v1_changes_proto_rawDesc = "" +
 	"\x16UPDATE_OBJECT_LOCATION\x10\x05\x12\x13\n" +
 	"\x0fPUT_OBJECT_LOCK\x10\x06\x12\x12\n" +
 	"\x0eBUCKET_RESTORE\x10\a\x12\x0f\n" +
-	"\vPUT_VERSION\x10\b\"\xec\x01\n" +
+	"\vPUT_VERSION\x10\b\"\x98\x02\n" +
 	"\x1aPutBucketChangeFeedRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -692,7 +701,8 @@ const file_api_cellindex_v1_changes_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x18\n" +
-	"\aenabled\x18\x06 \x01(\bR\aenabled\"\x1d\n" +
+	"\aenabled\x18\x06 \x01(\bR\aenabled\x12*\n" +
+	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"\x1d\n" +
 	"\x1bPutBucketChangeFeedResponse\"\xaf\x02\n" +
 	"\x12ReadChangesRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +

@@ -62,6 +62,7 @@ func (m *PutBucketChangeFeedRequest) CloneVT() *PutBucketChangeFeedRequest {
 	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	r.Enabled = m.Enabled
+	r.StandbyWriterId = m.StandbyWriterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -228,6 +229,9 @@ func (this *PutBucketChangeFeedRequest) EqualVT(that *PutBucketChangeFeedRequest
 		return false
 	}
 	if this.Enabled != that.Enabled {
+		return false
+	}
+	if this.StandbyWriterId != that.StandbyWriterId {
 		return false
 	}
 	if this.HistoryId != that.HistoryId {
@@ -516,6 +520,14 @@ func (m *PutBucketChangeFeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf1
+	}
+	if m.StandbyWriterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StandbyWriterId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe9
 	}
 	if m.Enabled {
 		i--
@@ -860,6 +872,9 @@ func (m *PutBucketChangeFeedRequest) SizeVT() (n int) {
 	}
 	if m.Enabled {
 		n += 2
+	}
+	if m.StandbyWriterId != 0 {
+		n += 10
 	}
 	if m.HistoryId != 0 {
 		n += 10
@@ -1590,6 +1605,16 @@ func (m *PutBucketChangeFeedRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Enabled = bool(v != 0)
+		case 29:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyWriterId", wireType)
+			}
+			m.StandbyWriterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StandbyWriterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)

@@ -35,6 +35,11 @@ type PutVersionRequest struct {
 	// These are as in ImportOptions.
 	AllowMissingLocations bool `protobuf:"varint,7,opt,name=allow_missing_locations,json=allowMissingLocations,proto3" json:"allow_missing_locations,omitempty"`
 	AcceptFreedLocations  bool `protobuf:"varint,8,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
+	// Accepts times before 1973 or after 2100, as a wrong clock of the version's first index has stored them.
+	AllowAnyTime bool `protobuf:"varint,9,opt,name=allow_any_time,json=allowAnyTime,proto3" json:"allow_any_time,omitempty"`
+	// Stores a null version as the oldest of its key, although a stored one has a lower write_id. Only a version that
+	// format version 1 has superseded needs it. Its write_id is its last_modified_ms times 1,000.
+	IsOldest bool `protobuf:"varint,10,opt,name=is_oldest,json=isOldest,proto3" json:"is_oldest,omitempty"`
 	// The BucketStandby.writer_id of the bucket, which is 0 unless it is a standby. With
 	// any other value the call fails with INVALID_BUCKET_STATE.
 	StandbyWriterId uint64 `protobuf:"fixed64,29,opt,name=standby_writer_id,json=standbyWriterId,proto3" json:"standby_writer_id,omitempty"`
@@ -131,6 +136,20 @@ func (x *PutVersionRequest) GetAllowMissingLocations() bool {
 func (x *PutVersionRequest) GetAcceptFreedLocations() bool {
 	if x != nil {
 		return x.AcceptFreedLocations
+	}
+	return false
+}
+
+func (x *PutVersionRequest) GetAllowAnyTime() bool {
+	if x != nil {
+		return x.AllowAnyTime
+	}
+	return false
+}
+
+func (x *PutVersionRequest) GetIsOldest() bool {
+	if x != nil {
+		return x.IsOldest
 	}
 	return false
 }
@@ -236,6 +255,9 @@ type PutBucketStandbyRequest struct {
 	// If set with standby, it replaces the versioning, Object Lock settings and documents. As in an import,
 	// Object Lock stays enabled, and a bucket never returns to UNVERSIONED.
 	Configuration *BucketConfiguration `protobuf:"bytes,8,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// If set, the call also fails unless this is GetBucketStandbyResponse.revision. Unlike a writer_id, that never
+	// repeats, so set it in each call that depends on an earlier read of the role or the checkpoint.
+	IfRevision    *uint64 `protobuf:"varint,9,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +353,13 @@ func (x *PutBucketStandbyRequest) GetConfiguration() *BucketConfiguration {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *PutBucketStandbyRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
 }
 
 type PutBucketStandbyResponse struct {
@@ -436,8 +465,10 @@ type GetBucketStandbyResponse struct {
 	// The bucket's role precedes a recovery, and its account has Handovers.unlisted. Even a standby can then have
 	// been promoted, and have passed its locations to a third bucket.
 	IsRoleUnconfirmed bool `protobuf:"varint,6,opt,name=is_role_unconfirmed,json=isRoleUnconfirmed,proto3" json:"is_role_unconfirmed,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// BucketConfiguration.revision. A node before protocol version 6 omits it.
+	Revision      *uint64 `protobuf:"varint,7,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBucketStandbyResponse) Reset() {
@@ -512,11 +543,18 @@ func (x *GetBucketStandbyResponse) GetIsRoleUnconfirmed() bool {
 	return false
 }
 
+func (x *GetBucketStandbyResponse) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
+}
+
 var File_api_cellindex_v1_replication_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"\"api/cellindex/v1/replication.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1bapi/cellindex/v1/bulk.proto\"\x9a\x03\n" +
+	"\"api/cellindex/v1/replication.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1bapi/cellindex/v1/bulk.proto\"\xdd\x03\n" +
 	"\x11PutVersionRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -528,7 +566,10 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x125\n" +
 	"\aversion\x18\x06 \x01(\v2\x1b.cellindex.v1.ObjectVersionR\aversion\x126\n" +
 	"\x17allow_missing_locations\x18\a \x01(\bR\x15allowMissingLocations\x124\n" +
-	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\x12*\n" +
+	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\x12$\n" +
+	"\x0eallow_any_time\x18\t \x01(\bR\fallowAnyTime\x12\x1b\n" +
+	"\tis_oldest\x18\n" +
+	" \x01(\bR\bisOldest\x12*\n" +
 	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"\xd4\x01\n" +
 	"\x12PutVersionResponse\x12\x1d\n" +
 	"\n" +
@@ -536,7 +577,7 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\bwrite_id\x18\x02 \x01(\x03R\awriteId\x12(\n" +
 	"\x10last_modified_ms\x18\x03 \x01(\x03R\x0elastModifiedMs\x12#\n" +
 	"\ris_superseded\x18\x04 \x01(\bR\fisSuperseded\x125\n" +
-	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xf1\x02\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xa7\x03\n" +
 	"\x17PutBucketStandbyRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -549,18 +590,23 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\astandby\x18\x06 \x01(\v2\x1b.cellindex.v1.BucketStandbyR\astandby\x12 \n" +
 	"\fif_writer_id\x18\a \x01(\x06R\n" +
 	"ifWriterId\x12G\n" +
-	"\rconfiguration\x18\b \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\"\x1a\n" +
+	"\rconfiguration\x18\b \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\x12$\n" +
+	"\vif_revision\x18\t \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"\x1a\n" +
 	"\x18PutBucketStandbyResponse\"K\n" +
 	"\x17GetBucketStandbyRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
-	"\x06bucket\x18\x02 \x01(\tR\x06bucket\"\xba\x02\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\"\xe8\x02\n" +
 	"\x18GetBucketStandbyResponse\x125\n" +
 	"\astandby\x18\x01 \x01(\v2\x1b.cellindex.v1.BucketStandbyR\astandby\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\tR\bbucketId\x12G\n" +
 	"\rconfiguration\x18\x03 \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\x12%\n" +
 	"\x0edemotion_count\x18\x04 \x01(\x04R\rdemotionCount\x12*\n" +
 	"\x11has_lost_demotion\x18\x05 \x01(\bR\x0fhasLostDemotion\x12.\n" +
-	"\x13is_role_unconfirmed\x18\x06 \x01(\bR\x11isRoleUnconfirmedB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\x13is_role_unconfirmed\x18\x06 \x01(\bR\x11isRoleUnconfirmed\x12\x1f\n" +
+	"\brevision\x18\a \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revisionB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_replication_proto_rawDescOnce sync.Once
@@ -606,6 +652,8 @@ func file_api_cellindex_v1_replication_proto_init() {
 	}
 	file_api_cellindex_v1_bucket_proto_init()
 	file_api_cellindex_v1_bulk_proto_init()
+	file_api_cellindex_v1_replication_proto_msgTypes[2].OneofWrappers = []any{}
+	file_api_cellindex_v1_replication_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -34,6 +34,8 @@ func (m *PutVersionRequest) CloneVT() *PutVersionRequest {
 	r.Version = m.Version.CloneVT()
 	r.AllowMissingLocations = m.AllowMissingLocations
 	r.AcceptFreedLocations = m.AcceptFreedLocations
+	r.AllowAnyTime = m.AllowAnyTime
+	r.IsOldest = m.IsOldest
 	r.StandbyWriterId = m.StandbyWriterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -81,6 +83,10 @@ func (m *PutBucketStandbyRequest) CloneVT() *PutBucketStandbyRequest {
 	r.Standby = m.Standby.CloneVT()
 	r.IfWriterId = m.IfWriterId
 	r.Configuration = m.Configuration.CloneVT()
+	if rhs := m.IfRevision; rhs != nil {
+		tmpVal := *rhs
+		r.IfRevision = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -137,6 +143,10 @@ func (m *GetBucketStandbyResponse) CloneVT() *GetBucketStandbyResponse {
 	r.DemotionCount = m.DemotionCount
 	r.HasLostDemotion = m.HasLostDemotion
 	r.IsRoleUnconfirmed = m.IsRoleUnconfirmed
+	if rhs := m.Revision; rhs != nil {
+		tmpVal := *rhs
+		r.Revision = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -176,6 +186,12 @@ func (this *PutVersionRequest) EqualVT(that *PutVersionRequest) bool {
 		return false
 	}
 	if this.AcceptFreedLocations != that.AcceptFreedLocations {
+		return false
+	}
+	if this.AllowAnyTime != that.AllowAnyTime {
+		return false
+	}
+	if this.IsOldest != that.IsOldest {
 		return false
 	}
 	if this.StandbyWriterId != that.StandbyWriterId {
@@ -255,6 +271,9 @@ func (this *PutBucketStandbyRequest) EqualVT(that *PutBucketStandbyRequest) bool
 	if !this.Configuration.EqualVT(that.Configuration) {
 		return false
 	}
+	if p, q := this.IfRevision, that.IfRevision; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if this.HistoryId != that.HistoryId {
 		return false
 	}
@@ -330,6 +349,9 @@ func (this *GetBucketStandbyResponse) EqualVT(that *GetBucketStandbyResponse) bo
 	if this.IsRoleUnconfirmed != that.IsRoleUnconfirmed {
 		return false
 	}
+	if p, q := this.Revision, that.Revision; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -385,6 +407,26 @@ func (m *PutVersionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xe9
+	}
+	if m.IsOldest {
+		i--
+		if m.IsOldest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.AllowAnyTime {
+		i--
+		if m.AllowAnyTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.AcceptFreedLocations {
 		i--
@@ -554,6 +596,11 @@ func (m *PutBucketStandbyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf1
+	}
+	if m.IfRevision != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfRevision))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Configuration != nil {
 		size, err := m.Configuration.MarshalToSizedBufferVT(dAtA[:i])
@@ -727,6 +774,11 @@ func (m *GetBucketStandbyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Revision != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Revision))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsRoleUnconfirmed {
 		i--
 		if m.IsRoleUnconfirmed {
@@ -817,6 +869,12 @@ func (m *PutVersionRequest) SizeVT() (n int) {
 	if m.AcceptFreedLocations {
 		n += 2
 	}
+	if m.AllowAnyTime {
+		n += 2
+	}
+	if m.IsOldest {
+		n += 2
+	}
 	if m.StandbyWriterId != 0 {
 		n += 10
 	}
@@ -889,6 +947,9 @@ func (m *PutBucketStandbyRequest) SizeVT() (n int) {
 		l = m.Configuration.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IfRevision != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfRevision))
+	}
 	if m.HistoryId != 0 {
 		n += 10
 	}
@@ -950,6 +1011,9 @@ func (m *GetBucketStandbyResponse) SizeVT() (n int) {
 	}
 	if m.IsRoleUnconfirmed {
 		n += 2
+	}
+	if m.Revision != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Revision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1207,6 +1271,46 @@ func (m *PutVersionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptFreedLocations = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowAnyTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowAnyTime = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOldest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOldest = bool(v != 0)
 		case 29:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StandbyWriterId", wireType)
@@ -1667,6 +1771,26 @@ func (m *PutBucketStandbyRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfRevision", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfRevision = &v
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
@@ -2057,6 +2181,26 @@ func (m *GetBucketStandbyResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRoleUnconfirmed = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Revision = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

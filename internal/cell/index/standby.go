@@ -176,9 +176,11 @@ func (r *bucketRecord) checkStandbyWriter(request *cellindexv1.Request) error {
 				r.name,
 			)
 		}
-		return nil
+		writerID = cmp.Or(m.StandbyWriterId, r.standbyWriterID)
+	case *cellindexv1.PutBucketChangeFeedRequest:
+		writerID = cmp.Or(m.StandbyWriterId, r.standbyWriterID)
 	case *cellindexv1.PutBucketStandbyRequest, *cellindexv1.CreateBucketRequest,
-		*cellindexv1.AbortMultipartUploadRequest, *cellindexv1.PutBucketChangeFeedRequest:
+		*cellindexv1.AbortMultipartUploadRequest:
 		return nil
 	case interface{ GetStandbyWriterId() uint64 }:
 		writerID = m.GetStandbyWriterId()
@@ -264,6 +266,9 @@ func (b *bucketWriter) putBucketStandby(request *cellindexv1.PutBucketStandbyReq
 		return nil, cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
 			"bucket %q has writer_id %d, but if_writer_id is %d", b.name, writerID, request.IfWriterId)
 	}
+	if err := b.checkRevision("if_revision", request.IfRevision); err != nil {
+		return nil, err
+	}
 	if demotionCount != b.demotionCount {
 		b.setDemotionCount(demotionCount)
 		b.recordStateChange()
@@ -297,7 +302,7 @@ func answerGetBucketStandby(
 	return (&cellindexv1.GetBucketStandbyResponse{
 		Standby: stored.Standby, BucketId: b.id().String(),
 		DemotionCount: b.demotionCount, HasLostDemotion: hasLostDemotion,
-		IsRoleUnconfirmed: b.isRoleUnconfirmed(check),
+		IsRoleUnconfirmed: b.isRoleUnconfirmed(check), Revision: &stored.Revision,
 		Configuration: &cellindexv1.BucketConfiguration{
 			Versioning: stored.Versioning, ObjectLock: stored.ObjectLock, Documents: stored.Documents,
 		},
