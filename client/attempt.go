@@ -129,6 +129,7 @@ func (s *session) buildMessageLocked(c *call, isForLeader bool) *callpb.Call {
 	}
 	message.AttemptDeadline, message.ClockId = c.updateDeadline(s.client.routes, s.now)
 	message.RequestId, message.CommitDeadline, message.HandoffProof = c.generatedID, c.commitDeadline, c.handoffProof
+	message.DeletionKeys = c.deletionKeys
 	message.ReportSpan = c.owner == nil || c.owner.cell != s.cell || c.attemptCount > 1 || c.owner.mayBeSplit.Load()
 	message.Forward = s.search.leader.state.Forwarded
 	if c.isObjectRead {

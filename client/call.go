@@ -23,6 +23,9 @@ const (
 
 	// maxCallTimeout keeps a timeout within its wire field.
 	maxCallTimeout = 24 * time.Hour
+
+	// unknownClockID is no leader's, because theirs are odd. An attempt with it only learns the span time.
+	unknownClockID = 2
 )
 
 // Callback receives the result of a call. Exactly one of response and err is
@@ -57,7 +60,7 @@ func (c *Client) Do(ctx context.Context, request *cellindexv1.Request) (*cellind
 	}
 	if !c.needsSeveralCells(started) {
 		response, err := c.runCall(ctx, started)
-		if isComplete := completeResponse(response); isComplete {
+		if isComplete := started.completeResult(); isComplete {
 			return response, err
 		}
 	}
@@ -152,6 +155,10 @@ type call struct {
 	// keeps a result only until shortly after its deadline, so a retry with a
 	// later deadline could execute the mutation a second time.
 	mayCommit bool
+	// deletionKeys is the range of a part of a DeleteObjects, or nil for all keys.
+	deletionKeys *cellindexv1.KeyRange
+	// needsDivision marks a DeleteObjects that has ended because the map now has a boundary between its entries.
+	needsDivision bool
 
 	cell          CellID
 	owner         *spanOwner
@@ -248,6 +255,9 @@ func (c *call) updateDeadline(routes *routeTable, now time.Duration) (attemptDea
 	}
 	if c.owner == nil {
 		_, c.owner = routes.lookupOwner(c.position)
+	}
+	if c.owner == nil && c.mayCommit {
+		return 0, unknownClockID
 	}
 	if c.owner == nil {
 		return 0, 0

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -16,141 +18,197 @@ const (
 	deletionReserveDivisor = 10
 )
 
-// splitDeletion is a DeleteObjects in a split bucket. Each partition gets the whole request under one
-// request ID, and applies the entries that it owns and that no retained result of that ID covers.
+var errDeletionDivided = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, "the entries are in several partitions")
+
+// splitDeletion is a DeleteObjects in a split bucket. Each part sends the whole request under one request ID.
+// The cell applies the entries in the part's range that it owns and that no retained result of that ID covers.
+//
+// Invariant: all attempts that can apply an entry have the same commit deadline. Each result lasts only until
+// its own deadline, so an attempt with a later one could apply the entry again.
 type splitDeletion struct {
 	client  *Client
 	first   *call
 	request *cellindexv1.DeleteObjectsRequest
 	// template is request without its entries, which the calls share.
 	template *cellindexv1.DeleteObjectsRequest
-	// parts has the part that has covered each entry, or failed to, or nil.
-	parts []*deletionPart
-	// mayCommit is true once a part has failed with an unknown outcome. It may have covered any entry.
-	mayCommit bool
+	running  sync.WaitGroup
+
+	mutex sync.Mutex
+	// finishedParts have disjoint ranges.
+	finishedParts []deletionPart
 }
 
-// deletionPart is the call to one partition.
+// deletionPart is the call for the entries in one range of keys.
 type deletionPart struct {
-	partitionKey string
-	response     *cellindexv1.DeleteObjectsResponse
-	err          error
+	keys routing.Span
+	// mayCommit is true if an abandoned attempt can have applied entries of keys. It had commitDeadline.
+	mayCommit      bool
+	commitDeadline int64
+	isCharged      bool
+
+	response *cellindexv1.DeleteObjectsResponse
+	err      error
+}
+
+func hasValidEntryCount(request *cellindexv1.DeleteObjectsRequest) bool {
+	return len(request.GetObjects()) > 0 && len(request.GetObjects()) <= maxDeletionEntryCount
+}
+
+// hasEntriesOfOtherRoutes reports whether waiting is a DeleteObjects that a newer map has divided.
+func (c *Client) hasEntriesOfOtherRoutes(waiting *call) bool {
+	request := waiting.request.GetDeleteObjects()
+	if !hasValidEntryCount(request) {
+		return false
+	}
+	route := c.getMap().Lookup(waiting.position).Span
+	return route.IsPartial() && slices.ContainsFunc(request.Objects, func(entry *cellindexv1.ObjectIdentifier) bool {
+		position := routing.Position{Key: waiting.position.Key, ObjectKey: entry.GetKey()}
+		return waiting.deletionKeys.Contains(entry.GetKey()) && !route.Contains(position)
+	})
 }
 
 func (c *Client) deleteAcrossPartitions(ctx context.Context, first *call) (*cellindexv1.Response, error) {
-	// With a later deadline, a part could follow a merge that has forgotten the result of an earlier part.
 	timeout := first.expiryTime - first.startTime
 	timeout = min(timeout-timeout/deletionReserveDivisor, MaxCommitTimeout)
 	ctx, cancel := context.WithTimeout(ctx, first.startTime+timeout-c.now())
 	defer cancel()
 
 	request := first.request.GetDeleteObjects()
-	if len(request.Objects) == 0 || len(request.Objects) > maxDeletionEntryCount {
+	if !hasValidEntryCount(request) {
 		return c.executeCall(ctx, first.request, false) // The node rejects it.
 	}
 	d := &splitDeletion{client: c, first: first, request: request, template: request.CloneVT()}
-	d.template.Objects, d.parts = nil, make([]*deletionPart, len(request.Objects))
-	if first.response != nil {
-		d.recordSuccess(&deletionPart{response: first.response.GetDeleteObjects()})
+	d.template.Objects = nil
+	whole := deletionPart{keys: routing.SingleKeySpan(first.position.Key)}
+	if first.finished {
+		_, err := first.getResult()
+		d.finishPart(ctx, whole, first, err)
+	} else {
+		d.startParts(ctx, whole)
 	}
-	for isCharged := first.response != nil; ; isCharged = true {
-		isComplete := d.callRemainingPartitions(ctx, isCharged)
-		if isComplete {
-			return d.mergeResults()
-		}
-	}
+	d.running.Wait()
+	return d.mergeResults()
 }
 
-// callRemainingPartitions starts a part for each route of the map that has entries without one.
-// It reports true if there is none.
-func (d *splitDeletion) callRemainingPartitions(ctx context.Context, isCharged bool) (isComplete bool) {
-	routingMap, partsByRoute := d.client.getMap(), make(map[routing.Span]*deletionPart)
-	assigned := make(map[int]*deletionPart)
-	var running sync.WaitGroup
-	for i, entry := range d.request.Objects {
-		if d.parts[i] != nil {
+func (d *splitDeletion) locateEntry(entry *cellindexv1.ObjectIdentifier) routing.Position {
+	return routing.Position{Key: d.first.position.Key, ObjectKey: entry.GetKey()}
+}
+
+// startParts divides undivided by the routes of the map, and starts the parts that have entries.
+func (d *splitDeletion) startParts(ctx context.Context, undivided deletionPart) {
+	routingMap, isStarted := d.client.getMap(), make(map[routing.Span]bool)
+	for _, entry := range d.request.Objects {
+		position, part := d.locateEntry(entry), undivided
+		if !undivided.keys.Contains(position) {
 			continue
 		}
-		route := routingMap.Lookup(routing.Position{Key: d.first.position.Key, ObjectKey: entry.GetKey()}).Span
-		if partsByRoute[route] == nil {
-			part, isPartCharged := &deletionPart{partitionKey: entry.GetKey()}, isCharged || len(partsByRoute) > 0
-			partsByRoute[route] = part
-			running.Go(func() { d.runPart(ctx, part, isPartCharged) })
-		}
-		assigned[i] = partsByRoute[route]
-	}
-	running.Wait()
-	for _, part := range partsByRoute {
-		if part.err == nil {
-			d.recordSuccess(part)
-		} else if cellindexv1.AsError(part.err).Outcome == cellindexv1.Error_UNKNOWN {
-			d.mayCommit = true
+		if part.keys, _ = undivided.keys.Intersect(routingMap.Lookup(position).Span); !isStarted[part.keys] {
+			isStarted[part.keys], undivided.isCharged = true, true
+			d.running.Go(func() { d.runPart(ctx, part, position.ObjectKey) })
 		}
 	}
-	for i, part := range assigned {
-		if d.parts[i] == nil && part.err != nil {
-			d.parts[i] = part
-		}
-	}
-	return len(partsByRoute) == 0
 }
 
-func (d *splitDeletion) runPart(ctx context.Context, part *deletionPart, isCharged bool) {
+func (d *splitDeletion) runPart(ctx context.Context, part deletionPart, partitionKey string) {
 	request := d.template.CloneVT()
-	request.Objects, request.PartitionKey = d.request.Objects, part.partitionKey
-	if part.err = checkContext(ctx, d.first.request); part.err != nil {
+	request.Objects, request.PartitionKey = d.request.Objects, partitionKey
+	started := d.client.newCall(request.Envelope(), d.client.getTimeout(ctx), nil)
+	started.generatedID, started.isCharged = d.first.generatedID, part.isCharged
+	if part.keys.IsPartial() {
+		started.deletionKeys = &cellindexv1.KeyRange{Start: part.keys.StartKey, End: part.keys.EndKey}
+	}
+	if part.mayCommit {
+		started.mayCommit, started.commitDeadline = true, part.commitDeadline
+	}
+	started.canceled.Store(ctx.Err() != nil)
+	_, err := d.client.runCall(ctx, started)
+	d.finishPart(ctx, part, started, err)
+}
+
+// finishPart records the result of the call for part, and starts parts for the keys that it does not cover.
+func (d *splitDeletion) finishPart(ctx context.Context, part deletionPart, finished *call, err error) {
+	if finished.needsDivision {
+		part.mayCommit, part.commitDeadline = finished.mayCommit, finished.commitDeadline
+		part.isCharged = finished.isCharged
+		d.startParts(ctx, part)
 		return
 	}
-	started := d.client.newCall(request.Envelope(), d.client.getTimeout(ctx), nil)
-	started.generatedID, started.isCharged = d.first.generatedID, isCharged
-	response, err := d.client.runCall(ctx, started)
-	part.response, part.err = response.GetDeleteObjects(), err
-	if covered := part.response.GetCovered(); !covered.Contains(part.partitionKey) {
-		part.err = newPartitionError(d.first, part.partitionKey, covered)
-	}
-}
-
-func (d *splitDeletion) recordSuccess(part *deletionPart) {
-	for i, entry := range d.request.Objects {
-		if (d.parts[i] == nil || d.parts[i].err != nil) && part.response.GetCovered().Contains(entry.GetKey()) {
-			d.parts[i] = part
+	response := finished.response.GetDeleteObjects()
+	switch covered := cmp.Or(response.GetCovered(), finished.failure.GetCovered()); {
+	case !covered.Contains(finished.position.ObjectKey):
+		response, err = nil, newPartitionError(d.first, finished.position.ObjectKey, covered)
+	case covered != nil:
+		coveredKeys, uncovered := routing.SingleKeySpan(d.first.position.Key), part
+		coveredKeys.StartKey, coveredKeys.EndKey, uncovered.isCharged = covered.Start, covered.End, true
+		for _, uncovered.keys = range part.keys.Subtract(coveredKeys) {
+			d.startParts(ctx, uncovered)
 		}
+		part.keys, _ = part.keys.Intersect(coveredKeys)
 	}
+	if finished.failure.GetCovered() != nil {
+		finished.failure.Covered = nil
+	}
+	part.response, part.err = response, err
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.finishedParts = append(d.finishedParts, part)
 }
 
 // mergeResults gives the entries of a failed part its error. It fails only if every part has.
 func (d *splitDeletion) mergeResults() (*cellindexv1.Response, error) {
-	merged, hasSuccess := &cellindexv1.DeleteObjectsResponse{}, false
-	entryCounts := map[*deletionPart]uint32{}
-	for i, entry := range d.request.Objects {
-		part := d.parts[i]
-		entryCounts[part]++
+	slices.SortFunc(d.finishedParts, func(a, b deletionPart) int { return routing.CompareStarts(a.keys, b.keys) })
+	if !slices.ContainsFunc(d.finishedParts, func(part deletionPart) bool { return part.err == nil }) {
+		return nil, slices.MinFunc(d.finishedParts, compareFinality).err
+	}
+	merged := &cellindexv1.DeleteObjectsResponse{Results: make([]*cellindexv1.DeleteResult, len(d.request.Objects))}
+	for _, part := range d.finishedParts {
 		if part.err != nil {
-			merged.Results = append(merged.Results, &cellindexv1.DeleteResult{
-				Key: entry.GetKey(), VersionId: entry.GetVersionId(), Error: cellindexv1.AsError(d.getError(part)),
-			})
-			continue
-		}
-		hasSuccess, merged.ConfigurationRevision = true, part.response.GetConfigurationRevision()
-		// A quiet response lacks the entries that have succeeded.
-		results := part.response.GetResults()
-		if len(results) > 0 && results[0].Key == entry.GetKey() && results[0].VersionId == entry.GetVersionId() &&
-			results[0].EntryNumber <= entryCounts[part] {
-			results[0].EntryNumber = 0
-			merged.Results, part.response.Results = append(merged.Results, results[0]), results[1:]
+			d.copyFailure(merged.Results, part)
 		}
 	}
-	if !hasSuccess {
-		return nil, d.getError(d.parts[0])
+	// The result of an earlier call with the request ID can cover the entries of other parts too.
+	for _, part := range d.finishedParts {
+		if part.err == nil {
+			d.copyResponse(merged.Results, part.response)
+			merged.ConfigurationRevision = part.response.GetConfigurationRevision()
+		}
 	}
+	merged.Results = slices.DeleteFunc(merged.Results, func(r *cellindexv1.DeleteResult) bool { return r == nil })
 	return merged.Envelope(), nil
 }
 
-func (d *splitDeletion) getError(part *deletionPart) error {
-	failure := cellindexv1.AsError(part.err)
-	if !d.mayCommit || failure.Outcome == cellindexv1.Error_UNKNOWN {
-		return part.err
+// compareFinality orders failed parts by how much a caller may conclude from their outcome.
+func compareFinality(a, b deletionPart) int {
+	order := []cellindexv1.Error_Outcome{
+		cellindexv1.Error_UNKNOWN, cellindexv1.Error_NOT_APPLIED, cellindexv1.Error_REJECTED,
 	}
-	return cellindexv1.Errorf(cellindexv1.Error_OUTCOME_UNKNOWN,
-		"%s: write outcome unknown, because that of another partition is", failure.Message)
+	return slices.Index(order, cellindexv1.AsError(a.err).Outcome) -
+		slices.Index(order, cellindexv1.AsError(b.err).Outcome)
+}
+
+// copyFailure sets the elements of results, which has one for each entry, that belong to failed.
+func (d *splitDeletion) copyFailure(results []*cellindexv1.DeleteResult, failed deletionPart) {
+	for i, entry := range d.request.Objects {
+		if failed.keys.Contains(d.locateEntry(entry)) {
+			results[i] = &cellindexv1.DeleteResult{
+				Key: entry.GetKey(), VersionId: entry.GetVersionId(), Error: cellindexv1.AsError(failed.err),
+			}
+		}
+	}
+}
+
+// copyResponse is copyFailure for the entries that response covers. It sets nil for those that a quiet one omits.
+func (d *splitDeletion) copyResponse(results []*cellindexv1.DeleteResult, response *cellindexv1.DeleteObjectsResponse) {
+	remaining, entryNumber := response.GetResults(), uint32(0)
+	for i, entry := range d.request.Objects {
+		if !response.GetCovered().Contains(entry.GetKey()) {
+			continue
+		}
+		results[i], entryNumber = nil, entryNumber+1
+		if len(remaining) > 0 && remaining[0].Key == entry.GetKey() && remaining[0].VersionId == entry.GetVersionId() &&
+			remaining[0].EntryNumber <= entryNumber {
+			remaining[0].EntryNumber = 0
+			results[i], remaining = remaining[0], remaining[1:]
+		}
+	}
 }

@@ -20,6 +20,11 @@ func (c *Client) needsSeveralCells(started *call) bool {
 	return isSplitDeletion || isAccountListing(started.request) || started.request.GetReadChanges() != nil
 }
 
+// completeResult is completeResponse for a finished call, which may have failed.
+func (c *call) completeResult() (isComplete bool) {
+	return completeResponse(c.response) && c.failure.GetCovered() == nil && !c.needsDivision
+}
+
 // completeResponse prepares the answer of one partition for the caller, unless that needs further ones.
 // response may be nil.
 func completeResponse(response *cellindexv1.Response) (isComplete bool) {
@@ -37,7 +42,7 @@ func (c *Client) continueInBackground(started *call) {
 	go func() { started.callback(c.continueAcrossCells(context.Background(), started)) }()
 }
 
-// continueAcrossCells completes a call that has either no response yet, or that of one partition.
+// continueAcrossCells completes a call that has either not started, or has the result of one partition.
 func (c *Client) continueAcrossCells(ctx context.Context, first *call) (*cellindexv1.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, first.expiryTime-c.now())
 	defer cancel()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -231,8 +232,55 @@ func TestPartitions_QuietDeletionKeepsTheOrderOfARepeatedEntry(t *testing.T) {
 	})
 }
 
-func TestPartitions_UnknownOutcomeOfOnePartAppliesToEveryFailedEntry(t *testing.T) {
-	deletion := &splitDeletion{mayCommit: true}
-	err := deletion.getError(&deletionPart{err: cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, "no leader")})
-	requireFailure(t, err, cellindexv1.Error_OUTCOME_UNKNOWN, cellindexv1.Error_UNKNOWN)
+func TestPartitions_EachPartOfADeletionNamesItsKeys(t *testing.T) {
+	runWithSplitBucket(t, []string{"g", "p"}, nil, func(t *testing.T, c *Client, bucket *fakeSplitBucket) {
+		entries := []string{"a", "h", "z"}
+		bucket.region.updateState(func() {
+			bucket.observe = func(received *callpb.Call) {
+				// Only the call that precedes every result may apply the first entry.
+				if received.Request.RoutedKey() != entries[0] {
+					assert.False(t, received.DeletionKeys.Contains(entries[0]))
+				}
+			}
+		})
+		response, err := c.DeleteObjects(t.Context(), newSplitDeletion(entries...))
+		require.NoError(t, err)
+		require.Len(t, response.Results, len(entries))
+	})
+}
+
+func TestPartitions_DividedDeletionKeepsTheDeadlineOfAnUnansweredAttempt(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		bucket, c := region.splitBucketAt([]string{"m"}), region.connectClient(Config{})
+		_, err := c.DeleteObjects(t.Context(), newSplitDeletion("a"))
+		require.NoError(t, err)
+		deadlines := map[int64]bool{}
+		region.updateState(func() {
+			bucket.observe = func(received *callpb.Call) {
+				if received.Request.GetDeleteObjects() != nil {
+					deadlines[received.CommitDeadline] = true
+				}
+			}
+			for _, node := range region.cells[1].nodes {
+				node.replyDelay = time.Minute
+			}
+		})
+		bucket.publishRoutes()
+		// The deadline has passed in the upper partition, whose time is an hour ahead.
+		_, err = c.DeleteObjects(t.Context(), newSplitDeletion("a", "z"))
+		requireFailure(t, err, cellindexv1.Error_OUTCOME_UNKNOWN, cellindexv1.Error_UNKNOWN)
+
+		region.updateState(func() { require.Len(t, deadlines, 1) })
+	})
+}
+
+func TestPartitions_FailedDeletionHasTheLeastFinalOutcomeOfItsParts(t *testing.T) {
+	deletion := &splitDeletion{}
+	for _, reason := range []cellindexv1.Error_Reason{
+		cellindexv1.Error_NO_SUCH_BUCKET, cellindexv1.Error_UNAVAILABLE, cellindexv1.Error_OUTCOME_UNKNOWN,
+	} {
+		deletion.finishedParts = append(deletion.finishedParts, deletionPart{err: cellindexv1.NewError(reason, "")})
+		_, err := deletion.mergeResults()
+		require.ErrorIs(t, err, reason)
+	}
 }

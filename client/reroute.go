@@ -44,10 +44,15 @@ func (s *session) needsOwnerSearchLocked(waitDuration time.Duration) bool {
 	return waitDuration >= refreshInterval || waitDuration >= searchInterval && !s.search.hasContact()
 }
 
-// rerouteLocked forwards c to another cell, and reports whether it did.
+// rerouteLocked forwards c, or some of its entries, to another cell, and reports whether it did.
 func (s *session) rerouteLocked(c *call) bool {
 	if !s.needsOwnerSearchLocked(min(s.progress.getWaitDuration(s.now), s.now-c.arrivalTime)) {
 		return false
+	}
+	if c.needsDivision = s.client.hasEntriesOfOtherRoutes(c); c.needsDivision {
+		s.withdrawLocked(c)
+		s.failLocked(c, errDeletionDivided)
+		return true
 	}
 	c.cell = s.chooseCellLocked(c)
 	if c.cell == s.cell {

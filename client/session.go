@@ -103,7 +103,7 @@ func (c *Client) deliverReleased(next *call, now time.Duration) {
 		switch {
 		case !released.finished:
 			c.getSession(released.cell).submitCall(released, now)
-		case released.isAsynchronous && !completeResponse(released.response):
+		case released.isAsynchronous && !released.completeResult():
 			c.continueInBackground(released)
 		default:
 			released.callback(released.getResult())

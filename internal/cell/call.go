@@ -25,6 +25,8 @@ type Call struct {
 	// GeneratedID and GeneratedDeadline say that the client library chose the
 	// request ID or the commit deadline, so no later call can repeat it.
 	GeneratedID, GeneratedDeadline bool
+	// DeletionKeys, unless it is nil, limits the entries that a DeleteObjects applies.
+	DeletionKeys *cellindexv1.KeyRange
 	// AttemptDeadline limits when a mutation is executed, in addition to its commit deadline.
 	AttemptDeadline AttemptDeadline
 	// ExpiryTime, unless it is zero, is when the caller's timeout ends. No mutation starts to execute after it.

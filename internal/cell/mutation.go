@@ -7,6 +7,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -79,6 +80,9 @@ func (m *mutation) evaluateOnce(
 	switch {
 	case err != nil:
 		return false, err
+	case m.LacksPartitionSupport && match.IsPartial():
+		m.result = Result{Error: errPartitionsUnsupported}
+		return false, nil
 	case match.IsFound:
 		return true, keeper.repeatResult(match)
 	case match.IsReused:
@@ -87,7 +91,7 @@ func (m *mutation) evaluateOnce(
 	case m.deletionRefusal != nil:
 		scope.Rejection = m.deletionRefusal
 	}
-	scope.UnappliedKeys = match.UnappliedKeys
+	scope.UnappliedKeys = match.LimitUnappliedKeys(m.DeletionKeys)
 	m.result.Error = cmp.Or(m.checkFirstAttempt(), entry.results.CheckCapacity(m.Key))
 	if m.result.Error != nil {
 		return false, nil
@@ -153,11 +157,15 @@ func (m *mutation) checkFirstAttempt() *cellindexv1.Error {
 	switch {
 	case m.Request.RequestID() == "":
 		return cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT, "request_id is empty")
+	case !m.hasValidDeletionKeys():
+		return cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT,
+			"deletion_keys has an invalid bound, or does not contain the key that selects the partition")
 	case m.hasForeignDeadline():
 		return m.newForeignDeadlineError()
 	case deadline < spanTime-ownership.RetentionMargin && !m.GeneratedID && !m.GeneratedDeadline:
 		return cellindexv1.Errorf(cellindexv1.Error_OUTCOME_UNKNOWN,
-			"commit_deadline %d is over %v before span time %d, so the result of an earlier call may have expired",
+			"commit_deadline %d is over %v before span time %d, so the result of an earlier call may have expired; "+
+				"derive a new call's deadline from a GetBucket with the object's key",
 			deadline, ownership.RetentionMargin, spanTime)
 	case deadline < spanTime:
 		return cellindexv1.Errorf(cellindexv1.Error_DEADLINE_PASSED,
@@ -173,6 +181,12 @@ func (m *mutation) checkFirstAttempt() *cellindexv1.Error {
 	default:
 		return nil
 	}
+}
+
+func (m *mutation) hasValidDeletionKeys() bool {
+	keys := m.DeletionKeys
+	return keys == nil || keys.Contains(m.Request.RoutedKey()) &&
+		routing.CheckBoundary(keys.Start) == nil && routing.CheckBoundary(keys.End) == nil
 }
 
 // hasForeignDeadline reports whether the caller has derived the commit deadline from the time of another

@@ -247,8 +247,10 @@ type Error struct {
 	Leader string `protobuf:"bytes,5,opt,name=leader,proto3" json:"leader,omitempty"`
 	// With NO_SUCH_KEY and METHOD_NOT_ALLOWED: whether the call found a delete
 	// marker, and that marker's version ID.
-	DeleteMarker  bool   `protobuf:"varint,6,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
-	VersionId     string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	DeleteMarker bool   `protobuf:"varint,6,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
+	VersionId    string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// In the rejection of a DeleteObjects: as in DeleteObjectsResponse. The Go client and the router never return it.
+	Covered       *KeyRange `protobuf:"bytes,8,opt,name=covered,proto3" json:"covered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,11 +334,18 @@ func (x *Error) GetVersionId() string {
 	return ""
 }
 
+func (x *Error) GetCovered() *KeyRange {
+	if x != nil {
+		return x.Covered
+	}
+	return nil
+}
+
 var File_api_cellindex_v1_error_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/error.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\xde\b\n" +
+	"\x1capi/cellindex/v1/error.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\x90\t\n" +
 	"\x05Error\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.cellindex.v1.Error.ReasonR\x06reason\x125\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1b.cellindex.v1.Error.OutcomeR\aoutcome\x12\x18\n" +
@@ -345,7 +354,8 @@ const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12#\n" +
 	"\rdelete_marker\x18\x06 \x01(\bR\fdeleteMarker\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\a \x01(\tR\tversionId\"\x88\x06\n" +
+	"version_id\x18\a \x01(\tR\tversionId\x120\n" +
+	"\acovered\x18\b \x01(\v2\x16.cellindex.v1.KeyRangeR\acovered\"\x88\x06\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10INVALID_ARGUMENT\x10\x01\x12\x17\n" +
@@ -412,16 +422,18 @@ var file_api_cellindex_v1_error_proto_goTypes = []any{
 	(Error_Outcome)(0), // 1: cellindex.v1.Error.Outcome
 	(*Error)(nil),      // 2: cellindex.v1.Error
 	(*Redirect)(nil),   // 3: cellindex.v1.Redirect
+	(*KeyRange)(nil),   // 4: cellindex.v1.KeyRange
 }
 var file_api_cellindex_v1_error_proto_depIdxs = []int32{
 	0, // 0: cellindex.v1.Error.reason:type_name -> cellindex.v1.Error.Reason
 	1, // 1: cellindex.v1.Error.outcome:type_name -> cellindex.v1.Error.Outcome
 	3, // 2: cellindex.v1.Error.redirect:type_name -> cellindex.v1.Redirect
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: cellindex.v1.Error.covered:type_name -> cellindex.v1.KeyRange
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_error_proto_init() }
@@ -429,6 +441,7 @@ func file_api_cellindex_v1_error_proto_init() {
 	if File_api_cellindex_v1_error_proto != nil {
 		return
 	}
+	file_api_cellindex_v1_bucket_proto_init()
 	file_api_cellindex_v1_routing_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -22,7 +22,8 @@ const (
 	flagFullWindow
 	// flagLocation means that the hash of an offered location follows the expiry time.
 	flagLocation
-	// flagPartial marks a DeleteObjectsResponse that covers only some keys. It needs protocol version 5.
+	// flagPartial marks the result of a DeleteObjects that covers only some keys. It needs protocol version 5,
+	// and with flagRejection version 6.
 	flagPartial
 )
 

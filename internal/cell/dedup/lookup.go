@@ -30,6 +30,21 @@ type Match struct {
 	HasFullWindow bool
 }
 
+// IsPartial reports whether the mutation has a result that covers only some keys.
+func (m *Match) IsPartial() bool { return m.UnappliedKeys != nil || m.getCoveredKeys() != nil }
+
+// LimitUnappliedKeys returns the intersection of UnappliedKeys and limit, which may be nil.
+func (m *Match) LimitUnappliedKeys(limit *cellindexv1.KeyRange) *cellindexv1.KeyRange {
+	if m.UnappliedKeys == nil || limit == nil {
+		return cmp.Or(m.UnappliedKeys, limit)
+	}
+	limited := &cellindexv1.KeyRange{Start: max(m.UnappliedKeys.Start, limit.Start), End: m.UnappliedKeys.End}
+	if limit.End != "" && limited.Contains(limit.End) {
+		limited.End = limit.End
+	}
+	return limited
+}
+
 // Find returns what is retained for identity. timeOffset is the current Retention.TimeOffset of its span.
 func (r *Results) Find(reader kv.Reader, identity Identity, timeOffset time.Duration) (Match, error) {
 	match, err := r.findIdentity(reader, identity, timeOffset)
@@ -37,8 +52,10 @@ func (r *Results) Find(reader kv.Reader, identity Identity, timeOffset time.Dura
 		return match, err
 	}
 	rejection, err := r.findIdentity(reader, identity.deriveForReuse(), timeOffset)
+	match.UnappliedKeys = match.LimitUnappliedKeys(rejection.UnappliedKeys)
 	if rejection.IsFound || match.IsReused {
 		rejection.IsReused, rejection.MayShareLocation = match.IsReused, match.MayShareLocation
+		rejection.UnappliedKeys = match.UnappliedKeys
 		return rejection, err
 	}
 	return match, err
@@ -68,7 +85,7 @@ func (r *Results) findIdentity(reader kv.Reader, identity Identity, timeOffset t
 			case !covered.Contains(identity.partitionKey):
 				match.excludeKeys(covered)
 			case covered == nil && latest.flags&flagPartial != 0:
-				// The rejection of another partition does not replace the result of this one.
+				// Before protocol version 6, the rejection of another partition had no range.
 			case expiryTime >= match.ExpiryTime || (covered != nil && latest.flags&flagPartial == 0):
 				match.IsFound, match.ExpiryTime, latest = true, expiryTime, stored
 			}

@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"cmp"
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -14,7 +15,7 @@ type Result struct {
 
 // getCoveredKeys returns nil for a result that applies to all keys.
 func (r Result) getCoveredKeys() *cellindexv1.KeyRange {
-	return r.Response.GetDeleteObjects().GetCovered()
+	return cmp.Or(r.Response.GetDeleteObjects().GetCovered(), r.Rejection.GetCovered())
 }
 
 // RemoveRequestFields clears the keys and version IDs that a DeleteObjectsResponse repeats from request.

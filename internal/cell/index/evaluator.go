@@ -8,6 +8,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -52,14 +53,13 @@ func (e *Evaluator) Evaluate(
 	if err != nil {
 		return nil, err
 	}
-	var covered *cellindexv1.KeyRange
-	isQuiet := request.GetDeleteObjects().GetQuiet()
 	if bucket.hasBeenSplit {
 		if err := bucket.checkAcceptsRequest(scope.HistoryID, request); err != nil && scope.Rejection == nil {
 			return nil, err
 		}
-		request, covered = selectDeletions(request, &scope)
 	}
+	isQuiet := request.GetDeleteObjects().GetQuiet()
+	request, covered := selectDeletions(request, &scope)
 	offered := row.findOffer(request)
 	bucket.lookahead = e.selectLookahead(bucket, scope.Lookahead)
 	switch err := e.deliveries.checkOffer(&bucket.bucketReader, offered, bucket.lookahead, searchScanLimit); {
@@ -93,10 +93,25 @@ func (e *Evaluator) Evaluate(
 	}
 	bucket.flushReleases()
 	e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
-	if covered != nil && err == nil {
+	switch {
+	case covered == nil:
+	case err == nil:
 		describeCoverage(response.GetDeleteObjects(), covered, isQuiet)
+	case scope.SupportsProtocol(peerpb.ProtocolV6):
+		err = limitRejection(err, covered)
 	}
 	return response, err
+}
+
+// limitRejection returns a copy of a final rejection that applies only to covered, and any other error unchanged.
+func limitRejection(err error, covered *cellindexv1.KeyRange) error {
+	rejection, isAPIError := errors.AsType[*cellindexv1.Error](err)
+	if !isAPIError || rejection.Outcome != cellindexv1.Error_REJECTED {
+		return err
+	}
+	rejection = rejection.CloneVT()
+	rejection.Covered = covered
+	return rejection
 }
 
 // DeferredSize returns the size of the garbage records and changes that Flush would write, or a larger one.

@@ -77,6 +77,7 @@ func (c *call) prepare(hasher routing.Hasher, size int, now time.Time) {
 		LacksPartitionSupport: !c.message.SupportsPartitions,
 		GeneratedID:           c.message.RequestId != "",
 		GeneratedDeadline:     c.message.CommitDeadline != 0,
+		DeletionKeys:          c.message.DeletionKeys,
 		HandoffProof:          c.message.HandoffProof,
 		AllowsFollower:        c.message.AllowFollower,
 		FollowerReadCount:     int(min(c.message.FollowerReadCount, callpb.MaxFollowerReadCount)),

@@ -104,6 +104,9 @@ type Call struct {
 	// The client routes by object key, and combines the answers of a bucket's partitions. A node refuses
 	// any other client's calls on a split bucket.
 	SupportsPartitions bool `protobuf:"varint,50,opt,name=supports_partitions,json=supportsPartitions,proto3" json:"supports_partitions,omitempty"`
+	// Limits the entries that a DeleteObjects applies, also if a merge has widened its partition. It contains
+	// the request's routed key. Since protocol version 6.
+	DeletionKeys *v1.KeyRange `protobuf:"bytes,51,opt,name=deletion_keys,json=deletionKeys,proto3" json:"deletion_keys,omitempty"`
 	// Asks for Reply.timing.
 	ReportTiming bool `protobuf:"varint,60,opt,name=report_timing,json=reportTiming,proto3" json:"report_timing,omitempty"`
 	// For the node's log of slow calls.
@@ -255,6 +258,13 @@ func (x *Call) GetSupportsPartitions() bool {
 		return x.SupportsPartitions
 	}
 	return false
+}
+
+func (x *Call) GetDeletionKeys() *v1.KeyRange {
+	if x != nil {
+		return x.DeletionKeys
+	}
+	return nil
 }
 
 func (x *Call) GetReportTiming() bool {
@@ -824,8 +834,7 @@ var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xef\n" +
-	"\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xac\v\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -838,7 +847,8 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\bclock_id\x18\x15 \x01(\x06R\aclockId\x12)\n" +
 	"\x10attempt_deadline\x18\x16 \x01(\x03R\x0fattemptDeadline\x12#\n" +
 	"\rhandoff_proof\x18\b \x01(\fR\fhandoffProof\x12/\n" +
-	"\x13supports_partitions\x182 \x01(\bR\x12supportsPartitions\x12#\n" +
+	"\x13supports_partitions\x182 \x01(\bR\x12supportsPartitions\x12;\n" +
+	"\rdeletion_keys\x183 \x01(\v2\x16.cellindex.v1.KeyRangeR\fdeletionKeys\x12#\n" +
 	"\rreport_timing\x18< \x01(\bR\freportTiming\x12!\n" +
 	"\ftrace_parent\x18= \x01(\fR\vtraceParent\x12\x1f\n" +
 	"\vreport_span\x18\t \x01(\bR\n" +
@@ -935,25 +945,27 @@ var file_internal_rpc_callpb_call_proto_goTypes = []any{
 	(*ReplicaState)(nil), // 4: cellindex.call.v1.ReplicaState
 	(*VoterState)(nil),   // 5: cellindex.call.v1.VoterState
 	(*v1.Request)(nil),   // 6: cellindex.v1.Request
-	(*v1.Response)(nil),  // 7: cellindex.v1.Response
-	(*v1.Error)(nil),     // 8: cellindex.v1.Error
-	(*v1.Span)(nil),      // 9: cellindex.v1.Span
+	(*v1.KeyRange)(nil),  // 7: cellindex.v1.KeyRange
+	(*v1.Response)(nil),  // 8: cellindex.v1.Response
+	(*v1.Error)(nil),     // 9: cellindex.v1.Error
+	(*v1.Span)(nil),      // 10: cellindex.v1.Span
 }
 var file_internal_rpc_callpb_call_proto_depIdxs = []int32{
-	0, // 0: cellindex.call.v1.Call.kind:type_name -> cellindex.call.v1.Call.Kind
-	6, // 1: cellindex.call.v1.Call.request:type_name -> cellindex.v1.Request
-	4, // 2: cellindex.call.v1.Call.known_state:type_name -> cellindex.call.v1.ReplicaState
-	7, // 3: cellindex.call.v1.Reply.response:type_name -> cellindex.v1.Response
-	8, // 4: cellindex.call.v1.Reply.error:type_name -> cellindex.v1.Error
-	9, // 5: cellindex.call.v1.Reply.span:type_name -> cellindex.v1.Span
-	3, // 6: cellindex.call.v1.Reply.timing:type_name -> cellindex.call.v1.Timing
-	4, // 7: cellindex.call.v1.Reply.replica:type_name -> cellindex.call.v1.ReplicaState
-	5, // 8: cellindex.call.v1.Reply.voter:type_name -> cellindex.call.v1.VoterState
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: cellindex.call.v1.Call.kind:type_name -> cellindex.call.v1.Call.Kind
+	6,  // 1: cellindex.call.v1.Call.request:type_name -> cellindex.v1.Request
+	7,  // 2: cellindex.call.v1.Call.deletion_keys:type_name -> cellindex.v1.KeyRange
+	4,  // 3: cellindex.call.v1.Call.known_state:type_name -> cellindex.call.v1.ReplicaState
+	8,  // 4: cellindex.call.v1.Reply.response:type_name -> cellindex.v1.Response
+	9,  // 5: cellindex.call.v1.Reply.error:type_name -> cellindex.v1.Error
+	10, // 6: cellindex.call.v1.Reply.span:type_name -> cellindex.v1.Span
+	3,  // 7: cellindex.call.v1.Reply.timing:type_name -> cellindex.call.v1.Timing
+	4,  // 8: cellindex.call.v1.Reply.replica:type_name -> cellindex.call.v1.ReplicaState
+	5,  // 9: cellindex.call.v1.Reply.voter:type_name -> cellindex.call.v1.VoterState
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_callpb_call_proto_init() }

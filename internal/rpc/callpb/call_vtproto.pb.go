@@ -64,6 +64,13 @@ func (m *Call) CloneVT() *Call {
 		copy(tmpBytes, rhs)
 		r.HandoffProof = tmpBytes
 	}
+	if rhs := m.DeletionKeys; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.KeyRange }); ok {
+			r.DeletionKeys = vtpb.CloneVT()
+		} else {
+			r.DeletionKeys = proto.Clone(rhs).(*v1.KeyRange)
+		}
+	}
 	if rhs := m.TraceParent; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -313,6 +320,13 @@ func (this *Call) EqualVT(that *Call) bool {
 	if this.SupportsPartitions != that.SupportsPartitions {
 		return false
 	}
+	if equal, ok := interface{}(this.DeletionKeys).(interface{ EqualVT(*v1.KeyRange) bool }); ok {
+		if !equal.EqualVT(that.DeletionKeys) {
+			return false
+		}
+	} else if !proto.Equal(this.DeletionKeys, that.DeletionKeys) {
+		return false
+	}
 	if this.ReportTiming != that.ReportTiming {
 		return false
 	}
@@ -551,6 +565,30 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.DeletionKeys != nil {
+		if vtmsg, ok := interface{}(m.DeletionKeys).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.DeletionKeys)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.SupportsPartitions {
 		i--
@@ -1345,6 +1383,16 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.SupportsPartitions {
 		n += 3
+	}
+	if m.DeletionKeys != nil {
+		if size, ok := interface{}(m.DeletionKeys).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.DeletionKeys)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ReportTiming {
 		n += 3
@@ -2289,6 +2337,50 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SupportsPartitions = bool(v != 0)
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DeletionKeys == nil {
+				m.DeletionKeys = &v1.KeyRange{}
+			}
+			if unmarshal, ok := interface{}(m.DeletionKeys).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.DeletionKeys); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportTiming", wireType)

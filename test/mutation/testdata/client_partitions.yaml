@@ -26,12 +26,24 @@ UsageAddsOverlappingPartitions:
 
 DeletionPartsHaveTheirOwnRequestIDs:
   package: client
-  original: 'started.generatedID, started.isCharged = d.first.generatedID, isCharged'
-  replacement: 'started.isCharged = isCharged'
+  original: 'started.generatedID, started.isCharged = d.first.generatedID, part.isCharged'
+  replacement: 'started.isCharged = part.isCharged'
   tests: TestPartitions_DeletionAppliesEachEntryOnceAndKeepsTheOrder
 
 DeletionIgnoresTheCoveredKeys:
   package: client
-  original: '&& part.response.GetCovered().Contains(entry.GetKey())'
-  replacement: '&& entry != nil'
+  original: 'case covered != nil:'
+  replacement: 'case false:'
   tests: TestPartitions_DeletionAppliesEachEntryOnceAndKeepsTheOrder
+
+DeletionPartHasNoRange:
+  package: client
+  original: 'message.DeletionKeys = c.deletionKeys'
+  replacement: ''
+  tests: TestPartitions_EachPartOfADeletionNamesItsKeys
+
+DividedDeletionChoosesNewDeadlines:
+  package: client
+  original: 'started.mayCommit, started.commitDeadline = true, part.commitDeadline'
+  replacement: ''
+  tests: TestPartitions_DividedDeletionKeepsTheDeadlineOfAnUnansweredAttempt

@@ -134,8 +134,8 @@ DeleteObjectsAppliesForeignKeys:
 
 RetriedDeleteObjectsRepeatsEntries:
   package: internal/cell
-  original: 'scope.UnappliedKeys = match.UnappliedKeys'
-  replacement: ''
+  original: 'match.LimitUnappliedKeys(m.DeletionKeys)'
+  replacement: 'm.DeletionKeys'
   tests: TestRetriedDeleteObjectsAppliesEachEntryOnce
 
 PartialResultsCountAsCopies:
