@@ -45,6 +45,7 @@ func (r *region) newCellEffects(id routing.CellID) (kv.Batch, error) {
 
 // createReplicas bootstraps an incarnation that has never served, and so cannot
 // hold data. It requires every replica, because moves fill a new cell at once.
+// The orders are valid only for the observed processes, and each of those executes at most one.
 func (r *region) createReplicas(ctx context.Context, cell routing.Cell, incarnation uint64, effects []byte) error {
 	return r.createReplicasFrom(ctx, cell, incarnation, nil, effects)
 }
@@ -70,8 +71,10 @@ func (r *region) createReplicasFrom(
 		return r.reports[node].GetProtocolVersion()
 	})
 	created := peer.CallAll(ctx, r.Pool, nodes, joinTimeout,
-		func(ctx context.Context, _ routing.Node, conn *grpc.ClientConn) (*peerpb.BootstrapReplicaResponse, error) {
-			return peerpb.NewNodeServiceClient(conn).BootstrapReplica(ctx, request)
+		func(ctx context.Context, node routing.Node, conn *grpc.ClientConn) (*peerpb.BootstrapReplicaResponse, error) {
+			addressed := request.CloneVT()
+			addressed.BootId = r.reports[node.Name].GetProcess().GetBootId()
+			return peerpb.NewNodeServiceClient(conn).BootstrapReplica(ctx, addressed)
 		},
 	)
 	if len(created) < len(nodes) {

@@ -24,7 +24,7 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 	}
 	acceptingNodes := subtract(r.listAcceptingDataNodes(), r.failedDiskNodes)
 	isPlaceable := func(pending *cellindexv1.RoutingCell) bool {
-		return len(subtract(pending.Nodes, acceptingNodes)) == 0
+		return len(subtract(pending.Nodes, acceptingNodes)) == 0 && !r.isPartlyCreated(pending)
 	}
 	// The map carries NextCellId, and an ID is used only once no recovered control cell can reuse it.
 	if r.mapQuorumErr != nil {
@@ -53,6 +53,17 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 	return r.updateState(ctx, func(state *peerpb.ControlState, change *routing.Change) {
 		state.PendingCells, change.SetCells = state.PendingCells[len(created):], created
 	})
+}
+
+// isPartlyCreated reports whether only some nodes of pending have a replica. Any other
+// can have lost one that has voted, so it must not receive the same replica ID.
+func (r *resizer) isPartlyCreated(pending *cellindexv1.RoutingCell) bool {
+	hasReplica := func(node string) bool {
+		return slices.ContainsFunc(r.reports[node].GetReplicas(),
+			func(hosted *peerpb.ReplicaReport) bool { return hosted.CellId == pending.Id })
+	}
+	lacksReplica := func(node string) bool { return !hasReplica(node) }
+	return slices.ContainsFunc(pending.Nodes, hasReplica) && slices.ContainsFunc(pending.Nodes, lacksReplica)
 }
 
 // replanPendingCells chooses other nodes for the cells that are not placeable any

@@ -223,17 +223,15 @@ func (b *leaderBalancer) listBalancingCandidates(
 func (b *leaderBalancer) transferLeaders(
 	ctx context.Context, transfers []placement.LeaderTransfer,
 ) (refused []placement.LeaderTransfer) {
-	refusals := make([]error, len(transfers))
-	var calls sync.WaitGroup
+	orders := make([]order, len(transfers))
 	for i, transfer := range transfers {
-		orders := []order{newTransferOrder(b.findCell(transfer.Cell), transfer.To)}
-		calls.Go(func() { refusals[i] = b.sendOrders(ctx, orders) })
+		orders[i] = newTransferOrder(b.findCell(transfer.Cell), transfer.To)
 	}
-	calls.Wait()
+	refusals := b.sendEachOrder(ctx, orders)
 	for i, transfer := range transfers {
 		b.Logger.Info("ordered a leadership transfer",
 			"cell", transfer.Cell, "source", transfer.From, "destination", transfer.To, "refusal", refusals[i])
-		if refusals[i] != nil {
+		if refusals[i] != nil && !isOutdatedOrder(refusals[i]) {
 			b.refusedReplicas.recordAction(cellNode{transfer.Cell, transfer.To})
 			refused = append(refused, transfer)
 		}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	grpcstatus "google.golang.org/grpc/status"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -51,7 +49,7 @@ func (n *nodeOperator) startNodeOperation(
 		return nil
 	}
 	if err := n.guard.acquirePermits(ctx, operation); err != nil {
-		return newRefusal("a cell did not grant its permit: "+grpcstatus.Convert(err).Message(), nil)
+		return err
 	}
 	n.Logger.Info("starting an operation", "operation", operation.Id, "kind", operation.Kind, "nodes", operation.Nodes)
 	err = n.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {

@@ -8,6 +8,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/control/status"
@@ -21,15 +22,28 @@ type observation struct {
 	disputingCells map[routing.CellID]bool
 	// mapQuorumErr is the result of checkMapQuorum for the map at the time of the reports.
 	mapQuorumErr error
+	// expectedDescriptors has, by cell, the observed descriptor's version plus the orders that have succeeded since.
+	expectedDescriptors map[routing.CellID]*peerpb.DescriptorVersion
+	// orderedTargets has, by cell, the destination of the replacement that was ordered after the reports.
+	orderedTargets map[routing.CellID]string
 }
 
 func newObservation(routingMap *routing.Map, reports status.Reports) observation {
 	cells := status.ObserveCells(routingMap, reports)
+	expectedDescriptors := make(map[routing.CellID]*peerpb.DescriptorVersion, len(cells))
 	for _, cell := range cells {
 		markFullVoters(cell, reports)
 		markDamagedVoters(cell)
+		expectedDescriptors[cell.ID] = newDescriptorVersion(cell.Descriptor)
 	}
-	return observation{reports: reports, cells: cells, disputingCells: findDisputingCells(cells)}
+	return observation{
+		reports: reports, cells: cells, disputingCells: findDisputingCells(cells),
+		expectedDescriptors: expectedDescriptors, orderedTargets: map[routing.CellID]string{},
+	}
+}
+
+func newDescriptorVersion(descriptor *peerpb.CellDescriptor) *peerpb.DescriptorVersion {
+	return &peerpb.DescriptorVersion{Incarnation: descriptor.GetIncarnation(), Version: descriptor.GetVersion()}
 }
 
 // markFullVoters makes a minority of voters with full disks unhealthy, because the cell

@@ -1,12 +1,15 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -21,32 +24,65 @@ const (
 )
 
 // order is a change that one cell is asked to commit.
+//
+// An order can arrive at any later time, as from a leader that was paused. It therefore names the descriptor
+// from which it was derived, and the cell refuses it after any other change. Every order of a later leader is one.
 type order struct {
 	cell    *status.CellView
 	request *peerpb.ChangeCellRequest
 }
 
-// sendOrders sends orders concurrently and returns the first failure. A reconciler
-// need not retry, because the next round derives the same order again.
+// sendOrders returns the first failure of sendEachOrder. A reconciler need not
+// retry, because the next round derives the same order again.
 func (r *region) sendOrders(ctx context.Context, orders []order) error {
+	return cmp.Or(slices.DeleteFunc(r.sendEachOrder(ctx, orders), isOutdatedOrder)...)
+}
+
+// isOutdatedOrder reports whether err only says that the cell has changed since the observation.
+func isOutdatedOrder(err error) bool { return grpcstatus.Code(err) == codes.OutOfRange }
+
+// sendEachOrder returns the result of each order. Cells receive theirs concurrently, and each in sequence.
+func (r *region) sendEachOrder(ctx context.Context, orders []order) []error {
+	results, indexesByCell := make([]error, len(orders)), map[routing.CellID][]int{}
+	for index, next := range orders {
+		indexesByCell[next.cell.ID] = append(indexesByCell[next.cell.ID], index)
+	}
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentOrders)
-	for _, next := range orders {
-		request := next.request
-		request.RegionId, request.CellId = r.routingMap.RegionID(), uint32(next.cell.ID)
-		request.ControlEpoch = r.controlEpoch()
+	for _, indexes := range indexesByCell {
 		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-			defer cancel()
-			_, err := peer.CallLeader(ctx, r.caller, r.findTarget(next.cell),
-				func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.CellDescriptor, error) {
-					return peerpb.NewNodeServiceClient(connection).ChangeCell(ctx, request)
-				},
-			)
-			return err
+			for _, index := range indexes {
+				results[index] = r.sendOrder(ctx, orders[index])
+			}
+			return nil
 		})
 	}
-	return calls.Wait()
+	_ = calls.Wait() // No call returns an error.
+	return results
+}
+
+func (r *region) sendOrder(ctx context.Context, next order) error {
+	expected := r.expectedDescriptors[next.cell.ID]
+	next.request.ExpectedDescriptor = expected.CloneVT()
+	result, err := r.changeCell(ctx, next)
+	if result.GetVersion() > expected.Version && next.request.GetTransferLeadership() == nil {
+		expected.Version++ // That version differs from the expected one only by this order.
+	}
+	return err
+}
+
+// changeCell sends next with the ExpectedDescriptor that it has.
+func (r *region) changeCell(ctx context.Context, next order) (*peerpb.CellDescriptor, error) {
+	request := next.request
+	request.RegionId, request.CellId = r.routingMap.RegionID(), uint32(next.cell.ID)
+	request.ControlEpoch = r.controlEpoch()
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	return peer.CallLeader(ctx, r.caller, r.findTarget(next.cell),
+		func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.CellDescriptor, error) {
+			return peerpb.NewNodeServiceClient(connection).ChangeCell(ctx, request)
+		},
+	)
 }
 
 // findTarget uses the cell's observed members, which the map may not list yet.
@@ -65,13 +101,17 @@ func (r *region) fenceCells(ctx context.Context) error {
 	var orders []order
 	for _, cell := range r.cells {
 		if r.controlEpoch() > max(cell.Descriptor.GetControlEpoch(), 1) && cell.Status.Serving {
-			fence := &peerpb.ChangeCellRequest_FenceControlEpoch_{
-				FenceControlEpoch: &peerpb.ChangeCellRequest_FenceControlEpoch{},
-			}
-			orders = append(orders, order{cell, &peerpb.ChangeCellRequest{Change: fence}})
+			orders = append(orders, newFenceOrder(cell))
 		}
 	}
 	return r.sendOrders(ctx, orders)
+}
+
+// newFenceOrder changes no member. Like any order, it invalidates those that are in flight.
+func newFenceOrder(cell *status.CellView) order {
+	return order{cell, &peerpb.ChangeCellRequest{Change: &peerpb.ChangeCellRequest_FenceControlEpoch_{
+		FenceControlEpoch: &peerpb.ChangeCellRequest_FenceControlEpoch{},
+	}}}
 }
 
 func newReplaceOrder(cell *status.CellView, oldReplicaID uint64, target routing.Node) order {

@@ -1,8 +1,12 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
+	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -32,15 +36,15 @@ func permitsStop(kind cellindexv1.Operation_Kind) bool {
 
 // listPermits returns the permits that cell must hold.
 func (r reservations) listPermits(cell *status.CellView) (permits []*peerpb.Permit) {
-	for _, member := range cell.Status.Replicas {
-		operation := r[member.Node]
+	for _, node := range cell.ListPossibleNodes() {
+		operation := r[node]
 		if operation == nil {
 			continue
 		}
 		if permit := findPermit(permits, operation.Id); permit == nil {
-			permits = append(permits, &peerpb.Permit{OperationId: operation.Id, Nodes: []string{member.Node}})
-		} else if !slices.Contains(permit.Nodes, member.Node) {
-			permit.Nodes = append(permit.Nodes, member.Node)
+			permits = append(permits, &peerpb.Permit{OperationId: operation.Id, Nodes: []string{node}})
+		} else {
+			permit.Nodes = append(permit.Nodes, node)
 		}
 	}
 	return permits
@@ -58,29 +62,54 @@ func findPermit(permits []*peerpb.Permit, operationID string) *peerpb.Permit {
 // acquirePermits has every affected cell commit a permit for operation. It runs before operation is
 // committed: if it fails or this leader crashes, the permits belong to no operation, and
 // reconcilePermits releases them.
+//
+// These grants expect no descriptor, because a cell checks each against its current members, and
+// a wave could otherwise not begin while any of its cells replaces a replica.
 func (g *guard) acquirePermits(ctx context.Context, operation *cellindexv1.Operation) error {
 	var grants, releases []order
 	requested := newReservations(operation)
 	for _, cell := range g.cells {
 		for _, permit := range requested.listPermits(cell) {
 			grants = append(grants, newGrantOrder(cell, permit))
-			releases = append(releases, newReleaseOrder(cell, operation.Id))
 		}
 	}
-	err := g.sendOrders(ctx, grants)
-	if err != nil {
-		if releaseErr := g.sendOrders(ctx, releases); releaseErr != nil {
-			g.Logger.Warn("a refused operation's permits remain until the next round",
-				"operation", operation.Id, "error", releaseErr)
+	descriptors, refusals := make([]*peerpb.CellDescriptor, len(grants)), make([]error, len(grants))
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentOrders)
+	for index, grant := range grants {
+		calls.Go(func() error {
+			descriptors[index], refusals[index] = g.changeCell(ctx, grant)
+			return refusals[index]
+		})
+	}
+	refusal := calls.Wait()
+	// A later leader can have granted the same permits, so only descriptors that predate it may be expected.
+	if err := g.confirmLeadership(ctx); err != nil {
+		return err
+	}
+	for index, grant := range grants {
+		if refusals[index] == nil {
+			g.expectedDescriptors[grant.cell.ID] = newDescriptorVersion(descriptors[index])
+			releases = append(releases, newReleaseOrder(grant.cell, operation.Id))
 		}
 	}
-	return err
+	if refusal == nil {
+		return nil
+	}
+	if err := g.sendOrders(ctx, releases); err != nil {
+		g.Logger.Warn("a refused operation's permits remain until the next round",
+			"operation", operation.Id, "error", err)
+	}
+	return newRefusal("a cell did not grant its permit: "+grpcstatus.Convert(refusal).Message(), nil)
 }
 
 // reconcilePermits makes each cell's permits match the running operations, so
 // that a grant that arrives after its release does not last.
 func (g *guard) reconcilePermits(ctx context.Context) error {
-	var orders []order
+	return g.sendOrders(ctx, g.listPermitOrders())
+}
+
+func (g *guard) listPermitOrders() (orders []order) {
 	reserved := g.listReservations()
 	for _, cell := range g.cells {
 		if !cell.Status.Serving {
@@ -98,7 +127,7 @@ func (g *guard) reconcilePermits(ctx context.Context) error {
 			}
 		}
 	}
-	return g.sendOrders(ctx, orders)
+	return orders
 }
 
 // commitRelease commits an edit that ends reservations, and releases their permits
@@ -112,7 +141,17 @@ func (g *guard) commitRelease(ctx context.Context, edit func(*peerpb.ControlStat
 	if err != nil {
 		return err
 	}
-	if err := g.reconcilePermits(ctx); err != nil {
+	for attemptCount := 1; ; attemptCount++ {
+		results := g.sendEachOrder(ctx, g.listPermitOrders())
+		if attemptCount == maxCheckAttemptCount || !slices.ContainsFunc(results, isOutdatedOrder) {
+			err = cmp.Or(results...)
+			break
+		}
+		if err = g.refreshObservation(ctx); err != nil {
+			break
+		}
+	}
+	if err != nil {
 		g.Logger.Warn("released permits remain until the next round", "error", err)
 	}
 	return nil

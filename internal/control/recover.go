@@ -181,6 +181,20 @@ func (r *region) checkRecovery(ctx context.Context) (unreachableNodes []*cellind
 // both halves of a joint configuration.
 func (r *region) checkMajorityLost(replicas map[string]*peerpb.ReplicaReport) error {
 	voters := r.listControlVoters(replicas)
+	mapped, _ := r.routingMap.Cell(routing.ControlCell)
+	isUnmapped := func(voter *peerpb.Member) bool { return !slices.Contains(mapped.Nodes, voter.Node) }
+	if err := r.checkVotersLost(voters, replicas); err != nil || !slices.ContainsFunc(voters, isUnmapped) {
+		return err
+	}
+	// The descriptor can be that of a former member, while the mapped replicas are starting and report none.
+	voters = nil
+	for _, name := range mapped.Nodes {
+		voters = append(voters, &peerpb.Member{Node: name})
+	}
+	return r.checkVotersLost(voters, replicas)
+}
+
+func (r *region) checkVotersLost(voters []*peerpb.Member, replicas map[string]*peerpb.ReplicaReport) error {
 	var intactCount, voterCount int
 	for _, excludedRole := range []peerpb.Member_Role{peerpb.Member_INCOMING_VOTER, peerpb.Member_OUTGOING_VOTER} {
 		intactCount, voterCount = 0, 0
@@ -243,7 +257,7 @@ func (r *region) recoverState() (*peerpb.ControlState, error) {
 	for _, cell := range r.cells {
 		importPermits(state, knownOperations, cell.Descriptor.GetPermits())
 		if cell.Descriptor != nil && len(r.routingMap.ControlBackup()) == 0 {
-			state.ReplicaCount = max(state.ReplicaCount, uint32(len(listFinalNodes(cell))))
+			state.ReplicaCount = max(state.ReplicaCount, uint32(countFinalMembers(cell.Descriptor)))
 		}
 	}
 	for _, report := range r.reports {
@@ -252,6 +266,14 @@ func (r *region) recoverState() (*peerpb.ControlState, error) {
 		}
 	}
 	return state, nil
+}
+
+// countFinalMembers returns the size of the cell once its running replacement has finished.
+func countFinalMembers(descriptor *peerpb.CellDescriptor) int {
+	if descriptor.Replacement != nil {
+		return len(descriptor.Members) - 1
+	}
+	return len(descriptor.Members)
 }
 
 // importPermits treats the permits of unknown operations as maintenance, since their nodes may be stopped.

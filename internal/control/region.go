@@ -54,15 +54,10 @@ func (r *region) refreshObservation(ctx context.Context) error {
 	return r.confirmLeadership(ctx)
 }
 
-// countReplicas counts the voters and learners on the sorted nodes. The last
-// known members of a cell that does not serve count too.
+// countReplicas counts the cells that have or can gain a member on each of the sorted nodes.
 func (r *region) countReplicas(nodes []string) (replicaCount uint32) {
 	for _, cell := range r.cells {
-		members := listMemberNodes(r.routingMap, cell)
-		if recorded, _ := r.routingMap.Cell(cell.ID); !slices.Equal(recorded.Nodes, members) {
-			members = union(members, recorded.Nodes)
-		}
-		for _, node := range members {
+		for _, node := range cell.ListPossibleNodes() {
 			if containsSorted(nodes, node) {
 				replicaCount++
 			}

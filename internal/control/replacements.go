@@ -89,6 +89,9 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 		round.improveControlPlacement()
 		round.spreadReplicas(maps.Keys(r.copyTimes))
 	}
+	if err := r.recordTargets(ctx, round.orders); err != nil {
+		return err
+	}
 	r.recordCopies(round.orders)
 	return r.sendOrders(ctx, round.orders)
 }

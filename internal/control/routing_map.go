@@ -13,30 +13,6 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
-// recordMemberships copies each serving cell's members into the routing map.
-// Learners are included, so that clients know a node before it can lead.
-func (r *region) recordMemberships(ctx context.Context) error {
-	return r.updateState(ctx, func(_ *peerpb.ControlState, change *routing.Change) {
-		for _, cell := range r.cells {
-			recorded, found := r.routingMap.Cell(cell.ID)
-			observed := listMemberNodes(r.routingMap, cell)
-			if found && cell.Status.Serving && !slices.Equal(recorded.Nodes, observed) {
-				change.SetCells = append(change.SetCells, routing.Cell{ID: cell.ID, Nodes: observed})
-			}
-		}
-	})
-}
-
-// listMemberNodes returns the distinct nodes of cell's members that are in routingMap.
-func listMemberNodes(routingMap *routing.Map, cell *status.CellView) (nodes []string) {
-	for _, member := range cell.Status.Replicas {
-		if _, found := routingMap.Node(member.Node); found && !slices.Contains(nodes, member.Node) {
-			nodes = append(nodes, member.Node)
-		}
-	}
-	return nodes
-}
-
 // recordOwners copies into the routing map the changes of ownership that no move
 // explains, which come from splits, merges and the recovery of a cell.
 func (r *region) recordOwners(ctx context.Context) error {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
 
 	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/rpc/security"
@@ -74,6 +75,8 @@ type Config struct {
 	WallClock func() time.Time
 	// BeforeTick, unless it is nil, lets a simulation hold the replicas' timeouts, as a paused process does.
 	BeforeTick func()
+	// InterceptCall, unless it is nil, lets a simulation hold the node's unary gRPC calls.
+	InterceptCall grpc.UnaryClientInterceptor
 	// WrapBackupStore, unless it is nil, lets a simulation delay and fail the calls to the backup store.
 	WrapBackupStore func(blob.Store) blob.Store
 }

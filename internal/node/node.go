@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -253,6 +255,9 @@ func (n *Node) openNetwork() error {
 	}
 	n.dialer = transport.Dialer{Network: n.config.Network, TLS: n.config.Credentials.ClientConfig, Loop: n.loop}
 	n.dialer.GRPCOptions = append(n.dialer.GRPCOptions, gossip.IdentifyCaller(n.self), n.fences.NewDialOption())
+	if intercept := n.config.InterceptCall; intercept != nil {
+		n.dialer.GRPCOptions = append(n.dialer.GRPCOptions, grpc.WithChainUnaryInterceptor(intercept))
+	}
 	n.dialer = versioncheck.WrapDialer(n.dialer, n.config.Logger)
 	n.pool = transport.NewPool(n.dialer)
 	n.runOnExit(n.pool.Close)

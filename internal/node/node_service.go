@@ -126,6 +126,11 @@ func (s *nodeService) BootstrapReplica(
 	ctx context.Context,
 	request *peerpb.BootstrapReplicaRequest,
 ) (*peerpb.BootstrapReplicaResponse, error) {
+	if request.BootId != 0 {
+		if err := s.node.host.CheckBootID(request.BootId); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.node.directory.BindRegion(ctx, request.RegionId); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
@@ -204,6 +209,7 @@ func applyChange(ctx context.Context, leader *replica.Replica, request *peerpb.C
 			minEpoch,
 		)
 	}
+	ctx = replica.WithExpectedDescriptor(ctx, request.ExpectedDescriptor)
 	switch change := request.Change.(type) {
 	case *peerpb.ChangeCellRequest_ReplaceMember_:
 		_, err := leader.ReplaceMember(
@@ -287,6 +293,8 @@ func convertReplicaError(cell routing.CellID, err error) error {
 		return status.Error(codes.FailedPrecondition, message)
 	case errors.Is(err, replica.ErrChangeInProgress):
 		return status.Error(codes.Aborted, message)
+	case errors.Is(err, replica.ErrDescriptorChanged):
+		return status.Error(codes.OutOfRange, message)
 	case errors.Is(err, replica.ErrStaleControlEpoch):
 		return status.Error(codes.PermissionDenied, message)
 	case errors.Is(err, replica.ErrOutcomeUnknown), errors.Is(err, replica.ErrOverloaded):

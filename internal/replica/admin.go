@@ -27,7 +27,7 @@ func (r *Replica) FenceControlEpoch(ctx context.Context, controlEpoch uint64) er
 // With the old member's own node as target, the call rebuilds a replica in
 // place. If the old member is a learner, the new one takes over its purpose.
 // With oldReplicaID 0 the cell gains a voter, as it must after Recover.
-// Repeating a call has no effect.
+// Repeating a call changes no member.
 func (r *Replica) ReplaceMember(
 	ctx context.Context,
 	controlEpoch, oldReplicaID uint64,
@@ -103,6 +103,9 @@ func (r *Replica) executeOrder(ctx context.Context, controlEpoch uint64, edit de
 func (r *Replica) TransferLeadership(ctx context.Context, replicaID uint64) error {
 	lead, err := r.role.waitForServing(ctx)
 	if err != nil || replicaID == r.local.id {
+		return err
+	}
+	if err := checkExpectedDescriptor(ctx, r.Descriptor()); err != nil {
 		return err
 	}
 	return r.transfers.transferLeadership(ctx, lead, replicaID)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -25,7 +26,8 @@ type descriptorChanger struct {
 type descriptorEdit func(lead *leadership, descriptor *peerpb.CellDescriptor) error
 
 // commitEdit replicates the result of edit and returns it. No other change
-// commits between the start of edit and this one.
+// commits between the start of edit and this one. An order of the control cell raises the
+// version even if it changes nothing else, which invalidates every order that is still in flight.
 func (d *descriptorChanger) commitEdit(
 	ctx context.Context,
 	controlEpoch uint64,
@@ -46,14 +48,14 @@ func (d *descriptorChanger) commitEdit(
 	if controlEpoch != NoControlEpoch && controlEpoch < current.ControlEpoch {
 		err = fmt.Errorf("%w: order has epoch %d, expected at least %d",
 			ErrStaleControlEpoch, controlEpoch, current.ControlEpoch)
-	} else if err = edit(lead, next); err == nil {
-		err = membership.CheckSuccessor(current, next)
+	} else if err = checkExpectedDescriptor(ctx, current); err == nil {
+		err = cmp.Or(edit(lead, next), membership.CheckSuccessor(current, next))
 	}
 	if err != nil {
 		releaseSlot()
 		return nil, err
 	}
-	if next.EqualVT(current) {
+	if next.EqualVT(current) && controlEpoch == NoControlEpoch {
 		releaseSlot()
 		return current, d.confirmLeadership(ctx)
 	}

@@ -1529,8 +1529,11 @@ type BootstrapReplicaRequest struct {
 	StagedStore *RestorePoint `protobuf:"bytes,20,opt,name=staged_store,json=stagedStore,proto3" json:"staged_store,omitempty"`
 	// If present, the node stores it before it creates the replica.
 	InitialPlacement *InitialPlacement `protobuf:"bytes,30,opt,name=initial_placement,json=initialPlacement,proto3" json:"initial_placement,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The process for which the request is valid. The sender has read it before it established
+	// that the incarnation has never served. It is 0 before protocol version 6.
+	BootId        uint64 `protobuf:"fixed64,40,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BootstrapReplicaRequest) Reset() {
@@ -1598,6 +1601,13 @@ func (x *BootstrapReplicaRequest) GetInitialPlacement() *InitialPlacement {
 	return nil
 }
 
+func (x *BootstrapReplicaRequest) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
 type BootstrapReplicaResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1639,6 +1649,8 @@ type ChangeCellRequest struct {
 	RegionId     string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	CellId       uint32                 `protobuf:"varint,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	ControlEpoch uint64                 `protobuf:"varint,3,opt,name=control_epoch,json=controlEpoch,proto3" json:"control_epoch,omitempty"`
+	// If present, the change is refused unless the cell still has this descriptor.
+	ExpectedDescriptor *DescriptorVersion `protobuf:"bytes,10,opt,name=expected_descriptor,json=expectedDescriptor,proto3" json:"expected_descriptor,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*ChangeCellRequest_ReplaceMember_
@@ -1701,6 +1713,13 @@ func (x *ChangeCellRequest) GetControlEpoch() uint64 {
 		return x.ControlEpoch
 	}
 	return 0
+}
+
+func (x *ChangeCellRequest) GetExpectedDescriptor() *DescriptorVersion {
+	if x != nil {
+		return x.ExpectedDescriptor
+	}
+	return nil
 }
 
 func (x *ChangeCellRequest) GetChange() isChangeCellRequest_Change {
@@ -1804,6 +1823,59 @@ func (*ChangeCellRequest_FenceControlEpoch_) isChangeCellRequest_Change() {}
 
 func (*ChangeCellRequest_TransferLeadership_) isChangeCellRequest_Change() {}
 
+// DescriptorVersion identifies one CellDescriptor of a cell.
+type DescriptorVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescriptorVersion) Reset() {
+	*x = DescriptorVersion{}
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescriptorVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescriptorVersion) ProtoMessage() {}
+
+func (x *DescriptorVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescriptorVersion.ProtoReflect.Descriptor instead.
+func (*DescriptorVersion) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *DescriptorVersion) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *DescriptorVersion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type CompareReplicasRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CellId        uint32                 `protobuf:"varint,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
@@ -1813,7 +1885,7 @@ type CompareReplicasRequest struct {
 
 func (x *CompareReplicasRequest) Reset() {
 	*x = CompareReplicasRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1897,7 @@ func (x *CompareReplicasRequest) String() string {
 func (*CompareReplicasRequest) ProtoMessage() {}
 
 func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1910,7 @@ func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CompareReplicasRequest) GetCellId() uint32 {
@@ -1858,7 +1930,7 @@ type DeleteCellRequest struct {
 
 func (x *DeleteCellRequest) Reset() {
 	*x = DeleteCellRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1942,7 @@ func (x *DeleteCellRequest) String() string {
 func (*DeleteCellRequest) ProtoMessage() {}
 
 func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1955,7 @@ func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCellRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeleteCellRequest) GetRegionId() string {
@@ -1908,7 +1980,7 @@ type DeleteCellResponse struct {
 
 func (x *DeleteCellResponse) Reset() {
 	*x = DeleteCellResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1992,7 @@ func (x *DeleteCellResponse) String() string {
 func (*DeleteCellResponse) ProtoMessage() {}
 
 func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2005,7 @@ func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCellResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{26}
 }
 
 type InitialRestore_Cell struct {
@@ -1953,7 +2025,7 @@ type InitialRestore_Cell struct {
 
 func (x *InitialRestore_Cell) Reset() {
 	*x = InitialRestore_Cell{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2037,7 @@ func (x *InitialRestore_Cell) String() string {
 func (*InitialRestore_Cell) ProtoMessage() {}
 
 func (x *InitialRestore_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2100,7 @@ type InitialRestore_Loss struct {
 
 func (x *InitialRestore_Loss) Reset() {
 	*x = InitialRestore_Loss{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2112,7 @@ func (x *InitialRestore_Loss) String() string {
 func (*InitialRestore_Loss) ProtoMessage() {}
 
 func (x *InitialRestore_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2161,7 @@ type ChangeCellRequest_ReplaceMember struct {
 
 func (x *ChangeCellRequest_ReplaceMember) Reset() {
 	*x = ChangeCellRequest_ReplaceMember{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2173,7 @@ func (x *ChangeCellRequest_ReplaceMember) String() string {
 func (*ChangeCellRequest_ReplaceMember) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2211,7 @@ type ChangeCellRequest_CancelReplacement struct {
 
 func (x *ChangeCellRequest_CancelReplacement) Reset() {
 	*x = ChangeCellRequest_CancelReplacement{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2223,7 @@ func (x *ChangeCellRequest_CancelReplacement) String() string {
 func (*ChangeCellRequest_CancelReplacement) ProtoMessage() {}
 
 func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2248,7 @@ type ChangeCellRequest_ReleasePermit struct {
 
 func (x *ChangeCellRequest_ReleasePermit) Reset() {
 	*x = ChangeCellRequest_ReleasePermit{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2260,7 @@ func (x *ChangeCellRequest_ReleasePermit) String() string {
 func (*ChangeCellRequest_ReleasePermit) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2291,7 @@ type ChangeCellRequest_FenceControlEpoch struct {
 
 func (x *ChangeCellRequest_FenceControlEpoch) Reset() {
 	*x = ChangeCellRequest_FenceControlEpoch{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[34]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2303,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) String() string {
 func (*ChangeCellRequest_FenceControlEpoch) ProtoMessage() {}
 
 func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[34]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2329,7 @@ type ChangeCellRequest_TransferLeadership struct {
 
 func (x *ChangeCellRequest_TransferLeadership) Reset() {
 	*x = ChangeCellRequest_TransferLeadership{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[35]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2341,7 @@ func (x *ChangeCellRequest_TransferLeadership) String() string {
 func (*ChangeCellRequest_TransferLeadership) ProtoMessage() {}
 
 func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[35]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,18 +2515,21 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x06fences\x18\x01 \x03(\v2\x18.cellindex.peer.v1.FenceR\x06fences\x12\x1d\n" +
 	"\n" +
 	"is_durable\x18\x02 \x01(\bR\tisDurable\x12O\n" +
-	"\x13routing_map_version\x18\x03 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\x11routingMapVersion\"\xac\x02\n" +
+	"\x13routing_map_version\x18\x03 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\x11routingMapVersion\"\xc5\x02\n" +
 	"\x17BootstrapReplicaRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x125\n" +
 	"\x04cell\x18\x02 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12'\n" +
 	"\x0finitial_effects\x18\x03 \x01(\fR\x0einitialEffects\x12B\n" +
 	"\fstaged_store\x18\x14 \x01(\v2\x1f.cellindex.peer.v1.RestorePointR\vstagedStore\x12P\n" +
-	"\x11initial_placement\x18\x1e \x01(\v2#.cellindex.peer.v1.InitialPlacementR\x10initialPlacement\"\x1a\n" +
-	"\x18BootstrapReplicaResponse\"\xae\a\n" +
+	"\x11initial_placement\x18\x1e \x01(\v2#.cellindex.peer.v1.InitialPlacementR\x10initialPlacement\x12\x17\n" +
+	"\aboot_id\x18( \x01(\x06R\x06bootId\"\x1a\n" +
+	"\x18BootstrapReplicaResponse\"\x85\b\n" +
 	"\x11ChangeCellRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12#\n" +
-	"\rcontrol_epoch\x18\x03 \x01(\x04R\fcontrolEpoch\x12[\n" +
+	"\rcontrol_epoch\x18\x03 \x01(\x04R\fcontrolEpoch\x12U\n" +
+	"\x13expected_descriptor\x18\n" +
+	" \x01(\v2$.cellindex.peer.v1.DescriptorVersionR\x12expectedDescriptor\x12[\n" +
 	"\x0ereplace_member\x18\x04 \x01(\v22.cellindex.peer.v1.ChangeCellRequest.ReplaceMemberH\x00R\rreplaceMember\x12g\n" +
 	"\x12cancel_replacement\x18\x05 \x01(\v26.cellindex.peer.v1.ChangeCellRequest.CancelReplacementH\x00R\x11cancelReplacement\x12>\n" +
 	"\fgrant_permit\x18\x06 \x01(\v2\x19.cellindex.peer.v1.PermitH\x00R\vgrantPermit\x12[\n" +
@@ -2471,7 +2546,10 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x12TransferLeadership\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaIdB\b\n" +
-	"\x06change\"1\n" +
+	"\x06change\"O\n" +
+	"\x11DescriptorVersion\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"1\n" +
 	"\x16CompareReplicasRequest\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\"I\n" +
 	"\x11DeleteCellRequest\x12\x1b\n" +
@@ -2503,7 +2581,7 @@ func file_internal_base_peerpb_node_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(ReplicaReport_State)(0),                     // 0: cellindex.peer.v1.ReplicaReport.State
 	(*GetNodeReportRequest)(nil),                 // 1: cellindex.peer.v1.GetNodeReportRequest
@@ -2529,97 +2607,99 @@ var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(*BootstrapReplicaRequest)(nil),              // 21: cellindex.peer.v1.BootstrapReplicaRequest
 	(*BootstrapReplicaResponse)(nil),             // 22: cellindex.peer.v1.BootstrapReplicaResponse
 	(*ChangeCellRequest)(nil),                    // 23: cellindex.peer.v1.ChangeCellRequest
-	(*CompareReplicasRequest)(nil),               // 24: cellindex.peer.v1.CompareReplicasRequest
-	(*DeleteCellRequest)(nil),                    // 25: cellindex.peer.v1.DeleteCellRequest
-	(*DeleteCellResponse)(nil),                   // 26: cellindex.peer.v1.DeleteCellResponse
-	(*InitialRestore_Cell)(nil),                  // 27: cellindex.peer.v1.InitialRestore.Cell
-	(*InitialRestore_Loss)(nil),                  // 28: cellindex.peer.v1.InitialRestore.Loss
-	nil,                                          // 29: cellindex.peer.v1.CallReport.ClientResultsEntry
-	nil,                                          // 30: cellindex.peer.v1.ClientResults.CountsEntry
-	nil,                                          // 31: cellindex.peer.v1.ClientResults.OverloadCountsEntry
-	(*ChangeCellRequest_ReplaceMember)(nil),      // 32: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	(*ChangeCellRequest_CancelReplacement)(nil),  // 33: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	(*ChangeCellRequest_ReleasePermit)(nil),      // 34: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 35: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	(*ChangeCellRequest_TransferLeadership)(nil), // 36: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	(*v1.RoutingMapVersion)(nil),                 // 37: cellindex.v1.RoutingMapVersion
-	(*v1.RoutingCell)(nil),                       // 38: cellindex.v1.RoutingCell
-	(*v1.RoutingMap)(nil),                        // 39: cellindex.v1.RoutingMap
-	(*v1.RetentionSettings)(nil),                 // 40: cellindex.v1.RetentionSettings
-	(*v1.RestoreBucketRequest)(nil),              // 41: cellindex.v1.RestoreBucketRequest
-	(*ReplicaStatus)(nil),                        // 42: cellindex.peer.v1.ReplicaStatus
-	(*CellReport)(nil),                           // 43: cellindex.peer.v1.CellReport
-	(*v1.Span)(nil),                              // 44: cellindex.v1.Span
-	(*CellDescriptor)(nil),                       // 45: cellindex.peer.v1.CellDescriptor
-	(*RestorePoint)(nil),                         // 46: cellindex.peer.v1.RestorePoint
-	(*Permit)(nil),                               // 47: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 48: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 49: cellindex.v1.RoutingMapUpdate
-	(*DigestReport)(nil),                         // 50: cellindex.peer.v1.DigestReport
+	(*DescriptorVersion)(nil),                    // 24: cellindex.peer.v1.DescriptorVersion
+	(*CompareReplicasRequest)(nil),               // 25: cellindex.peer.v1.CompareReplicasRequest
+	(*DeleteCellRequest)(nil),                    // 26: cellindex.peer.v1.DeleteCellRequest
+	(*DeleteCellResponse)(nil),                   // 27: cellindex.peer.v1.DeleteCellResponse
+	(*InitialRestore_Cell)(nil),                  // 28: cellindex.peer.v1.InitialRestore.Cell
+	(*InitialRestore_Loss)(nil),                  // 29: cellindex.peer.v1.InitialRestore.Loss
+	nil,                                          // 30: cellindex.peer.v1.CallReport.ClientResultsEntry
+	nil,                                          // 31: cellindex.peer.v1.ClientResults.CountsEntry
+	nil,                                          // 32: cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	(*ChangeCellRequest_ReplaceMember)(nil),      // 33: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	(*ChangeCellRequest_CancelReplacement)(nil),  // 34: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	(*ChangeCellRequest_ReleasePermit)(nil),      // 35: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 36: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	(*ChangeCellRequest_TransferLeadership)(nil), // 37: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	(*v1.RoutingMapVersion)(nil),                 // 38: cellindex.v1.RoutingMapVersion
+	(*v1.RoutingCell)(nil),                       // 39: cellindex.v1.RoutingCell
+	(*v1.RoutingMap)(nil),                        // 40: cellindex.v1.RoutingMap
+	(*v1.RetentionSettings)(nil),                 // 41: cellindex.v1.RetentionSettings
+	(*v1.RestoreBucketRequest)(nil),              // 42: cellindex.v1.RestoreBucketRequest
+	(*ReplicaStatus)(nil),                        // 43: cellindex.peer.v1.ReplicaStatus
+	(*CellReport)(nil),                           // 44: cellindex.peer.v1.CellReport
+	(*v1.Span)(nil),                              // 45: cellindex.v1.Span
+	(*CellDescriptor)(nil),                       // 46: cellindex.peer.v1.CellDescriptor
+	(*RestorePoint)(nil),                         // 47: cellindex.peer.v1.RestorePoint
+	(*Permit)(nil),                               // 48: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 49: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 50: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 51: cellindex.peer.v1.DigestReport
 }
 var file_internal_base_peerpb_node_proto_depIdxs = []int32{
-	37, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	38, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
 	10, // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
 	13, // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
 	12, // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
 	11, // 4: cellindex.peer.v1.NodeReport.machine:type_name -> cellindex.peer.v1.MachineReport
 	7,  // 5: cellindex.peer.v1.NodeReport.calls:type_name -> cellindex.peer.v1.CallReport
 	3,  // 6: cellindex.peer.v1.NodeReport.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	38, // 7: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
+	39, // 7: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
 	4,  // 8: cellindex.peer.v1.InitialPlacement.restore:type_name -> cellindex.peer.v1.InitialRestore
-	39, // 9: cellindex.peer.v1.InitialRestore.source_map:type_name -> cellindex.v1.RoutingMap
-	27, // 10: cellindex.peer.v1.InitialRestore.cells:type_name -> cellindex.peer.v1.InitialRestore.Cell
-	40, // 11: cellindex.peer.v1.InitialRestore.retention:type_name -> cellindex.v1.RetentionSettings
-	41, // 12: cellindex.peer.v1.InitialRestore.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	29, // 13: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
+	40, // 9: cellindex.peer.v1.InitialRestore.source_map:type_name -> cellindex.v1.RoutingMap
+	28, // 10: cellindex.peer.v1.InitialRestore.cells:type_name -> cellindex.peer.v1.InitialRestore.Cell
+	41, // 11: cellindex.peer.v1.InitialRestore.retention:type_name -> cellindex.v1.RetentionSettings
+	42, // 12: cellindex.peer.v1.InitialRestore.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	30, // 13: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
 	8,  // 14: cellindex.peer.v1.CallReport.unreachable_nodes:type_name -> cellindex.peer.v1.UnreachableNode
-	30, // 15: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
-	31, // 16: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	31, // 15: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
+	32, // 16: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
 	0,  // 17: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
-	42, // 18: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
-	43, // 19: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
+	43, // 18: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
+	44, // 19: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
 	14, // 20: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
-	37, // 21: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
+	38, // 21: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
 	17, // 22: cellindex.peer.v1.Fence.claims:type_name -> cellindex.peer.v1.SpanClaims
-	44, // 23: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
+	45, // 23: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
 	16, // 24: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
 	16, // 25: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
 	16, // 26: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
-	37, // 27: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
-	45, // 28: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	46, // 29: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
+	38, // 27: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	46, // 28: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	47, // 29: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
 	3,  // 30: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	32, // 31: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	33, // 32: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	47, // 33: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	34, // 34: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	35, // 35: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	36, // 36: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	46, // 37: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
-	28, // 38: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
-	9,  // 39: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
-	48, // 40: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 41: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	49, // 42: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	19, // 43: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
-	21, // 44: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	5,  // 45: cellindex.peer.v1.NodeService.DeleteInitialPlacement:input_type -> cellindex.peer.v1.DeleteInitialPlacementRequest
-	23, // 46: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	24, // 47: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	25, // 48: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
-	2,  // 49: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	15, // 50: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	20, // 51: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
-	22, // 52: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	6,  // 53: cellindex.peer.v1.NodeService.DeleteInitialPlacement:output_type -> cellindex.peer.v1.DeleteInitialPlacementResponse
-	45, // 54: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	50, // 55: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	26, // 56: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
-	49, // [49:57] is the sub-list for method output_type
-	41, // [41:49] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	24, // 31: cellindex.peer.v1.ChangeCellRequest.expected_descriptor:type_name -> cellindex.peer.v1.DescriptorVersion
+	33, // 32: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	34, // 33: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	48, // 34: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	35, // 35: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	36, // 36: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	37, // 37: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	47, // 38: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
+	29, // 39: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
+	9,  // 40: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
+	49, // 41: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 42: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	50, // 43: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	19, // 44: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
+	21, // 45: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	5,  // 46: cellindex.peer.v1.NodeService.DeleteInitialPlacement:input_type -> cellindex.peer.v1.DeleteInitialPlacementRequest
+	23, // 47: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	25, // 48: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	26, // 49: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
+	2,  // 50: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	15, // 51: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	20, // 52: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
+	22, // 53: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	6,  // 54: cellindex.peer.v1.NodeService.DeleteInitialPlacement:output_type -> cellindex.peer.v1.DeleteInitialPlacementResponse
+	46, // 55: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	51, // 56: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	27, // 57: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
+	50, // [50:58] is the sub-list for method output_type
+	42, // [42:50] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_node_proto_init() }
@@ -2644,7 +2724,7 @@ func file_internal_base_peerpb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_node_proto_rawDesc), len(file_internal_base_peerpb_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,15 +43,17 @@ type NodeServiceClient interface {
 	// ExchangeFences raises the node's fences, and returns all of them. See package fence.
 	ExchangeFences(ctx context.Context, in *ExchangeFencesRequest, opts ...grpc.CallOption) (*ExchangeFencesResponse, error)
 	// BootstrapReplica creates the node's voter of a new cell, unless the node
-	// has a replica of that cell. It must not be sent once the cell serves
-	// clients: a node that has lost its disk would vote under its former ID.
+	// has a replica of that cell. It is refused if the process has had one, or is
+	// not that of boot_id: the voter would return under its ID with an empty log.
 	BootstrapReplica(ctx context.Context, in *BootstrapReplicaRequest, opts ...grpc.CallOption) (*BootstrapReplicaResponse, error)
 	// DeleteInitialPlacement is refused unless the node holds a routing map of the region.
 	DeleteInitialPlacement(ctx context.Context, in *DeleteInitialPlacementRequest, opts ...grpc.CallOption) (*DeleteInitialPlacementResponse, error)
 	// ChangeCell commits a change to a cell's descriptor and returns the result.
 	// Only the leader accepts it; others return the reason NOT_LEADER. The codes
 	// of a refusal are FAILED_PRECONDITION (the change is unsafe), ABORTED
-	// (another change is in progress) and PERMISSION_DENIED (stale control epoch).
+	// (another change is in progress), OUT_OF_RANGE (expected_descriptor is outdated)
+	// and PERMISSION_DENIED (stale control epoch). Every accepted change except a
+	// leadership transfer raises the descriptor's version by 1.
 	ChangeCell(ctx context.Context, in *ChangeCellRequest, opts ...grpc.CallOption) (*CellDescriptor, error)
 	// CompareReplicas scrubs a cell. Only the leader accepts it.
 	CompareReplicas(ctx context.Context, in *CompareReplicasRequest, opts ...grpc.CallOption) (*DigestReport, error)
@@ -162,15 +164,17 @@ type NodeServiceServer interface {
 	// ExchangeFences raises the node's fences, and returns all of them. See package fence.
 	ExchangeFences(context.Context, *ExchangeFencesRequest) (*ExchangeFencesResponse, error)
 	// BootstrapReplica creates the node's voter of a new cell, unless the node
-	// has a replica of that cell. It must not be sent once the cell serves
-	// clients: a node that has lost its disk would vote under its former ID.
+	// has a replica of that cell. It is refused if the process has had one, or is
+	// not that of boot_id: the voter would return under its ID with an empty log.
 	BootstrapReplica(context.Context, *BootstrapReplicaRequest) (*BootstrapReplicaResponse, error)
 	// DeleteInitialPlacement is refused unless the node holds a routing map of the region.
 	DeleteInitialPlacement(context.Context, *DeleteInitialPlacementRequest) (*DeleteInitialPlacementResponse, error)
 	// ChangeCell commits a change to a cell's descriptor and returns the result.
 	// Only the leader accepts it; others return the reason NOT_LEADER. The codes
 	// of a refusal are FAILED_PRECONDITION (the change is unsafe), ABORTED
-	// (another change is in progress) and PERMISSION_DENIED (stale control epoch).
+	// (another change is in progress), OUT_OF_RANGE (expected_descriptor is outdated)
+	// and PERMISSION_DENIED (stale control epoch). Every accepted change except a
+	// leadership transfer raises the descriptor's version by 1.
 	ChangeCell(context.Context, *ChangeCellRequest) (*CellDescriptor, error)
 	// CompareReplicas scrubs a cell. Only the leader accepts it.
 	CompareReplicas(context.Context, *CompareReplicasRequest) (*DigestReport, error)

@@ -594,6 +594,7 @@ func (m *BootstrapReplicaRequest) CloneVT() *BootstrapReplicaRequest {
 	r.Cell = m.Cell.CloneVT()
 	r.StagedStore = m.StagedStore.CloneVT()
 	r.InitialPlacement = m.InitialPlacement.CloneVT()
+	r.BootId = m.BootId
 	if rhs := m.InitialEffects; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -718,6 +719,7 @@ func (m *ChangeCellRequest) CloneVT() *ChangeCellRequest {
 	r.RegionId = m.RegionId
 	r.CellId = m.CellId
 	r.ControlEpoch = m.ControlEpoch
+	r.ExpectedDescriptor = m.ExpectedDescriptor.CloneVT()
 	if m.Change != nil {
 		r.Change = m.Change.(interface {
 			CloneVT() isChangeCellRequest_Change
@@ -786,6 +788,24 @@ func (m *ChangeCellRequest_TransferLeadership_) CloneVT() isChangeCellRequest_Ch
 	r := new(ChangeCellRequest_TransferLeadership_)
 	r.TransferLeadership = m.TransferLeadership.CloneVT()
 	return r
+}
+
+func (m *DescriptorVersion) CloneVT() *DescriptorVersion {
+	if m == nil {
+		return (*DescriptorVersion)(nil)
+	}
+	r := new(DescriptorVersion)
+	r.Incarnation = m.Incarnation
+	r.Version = m.Version
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DescriptorVersion) CloneMessageVT() proto.Message {
+	return m.CloneVT()
 }
 
 func (m *CompareReplicasRequest) CloneVT() *CompareReplicasRequest {
@@ -1694,6 +1714,9 @@ func (this *BootstrapReplicaRequest) EqualVT(that *BootstrapReplicaRequest) bool
 	if !this.InitialPlacement.EqualVT(that.InitialPlacement) {
 		return false
 	}
+	if this.BootId != that.BootId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1837,6 +1860,9 @@ func (this *ChangeCellRequest) EqualVT(that *ChangeCellRequest) bool {
 		return false
 	}
 	if this.ControlEpoch != that.ControlEpoch {
+		return false
+	}
+	if !this.ExpectedDescriptor.EqualVT(that.ExpectedDescriptor) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1999,6 +2025,28 @@ func (this *ChangeCellRequest_TransferLeadership_) EqualVT(thatIface isChangeCel
 	return true
 }
 
+func (this *DescriptorVersion) EqualVT(that *DescriptorVersion) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	if this.Version != that.Version {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DescriptorVersion) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DescriptorVersion)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *CompareReplicasRequest) EqualVT(that *CompareReplicasRequest) bool {
 	if this == that {
 		return true
@@ -3679,6 +3727,14 @@ func (m *BootstrapReplicaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.InitialPlacement != nil {
 		size, err := m.InitialPlacement.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3994,6 +4050,16 @@ func (m *ChangeCellRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ExpectedDescriptor != nil {
+		size, err := m.ExpectedDescriptor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.ControlEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlEpoch))
 		i--
@@ -4128,6 +4194,49 @@ func (m *ChangeCellRequest_TransferLeadership_) MarshalToSizedBufferVT(dAtA []by
 	}
 	return len(dAtA) - i, nil
 }
+func (m *DescriptorVersion) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DescriptorVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DescriptorVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *CompareReplicasRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4896,6 +5005,9 @@ func (m *BootstrapReplicaRequest) SizeVT() (n int) {
 		l = m.InitialPlacement.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BootId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4993,6 +5105,10 @@ func (m *ChangeCellRequest) SizeVT() (n int) {
 	if vtmsg, ok := m.Change.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.ExpectedDescriptor != nil {
+		l = m.ExpectedDescriptor.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5069,6 +5185,22 @@ func (m *ChangeCellRequest_TransferLeadership_) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *DescriptorVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Incarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
+	if m.Version != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *CompareReplicasRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9121,6 +9253,16 @@ func (m *BootstrapReplicaRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9900,6 +10042,131 @@ func (m *ChangeCellRequest) UnmarshalVT(dAtA []byte) error {
 				m.Change = &ChangeCellRequest_TransferLeadership_{TransferLeadership: v}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedDescriptor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExpectedDescriptor == nil {
+				m.ExpectedDescriptor = &DescriptorVersion{}
+			}
+			if err := m.ExpectedDescriptor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DescriptorVersion) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DescriptorVersion: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DescriptorVersion: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

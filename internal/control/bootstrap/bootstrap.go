@@ -196,7 +196,9 @@ func (p *regionPlan) listOrders(
 }
 
 func (n initialNode) createReplicas(ctx context.Context, orders []*peerpb.BootstrapReplicaRequest) error {
-	for _, order := range orders {
+	for _, shared := range orders {
+		order := shared.CloneVT()
+		order.BootId = n.report.Process.GetBootId()
 		if _, err := peerpb.NewNodeServiceClient(n.connection).BootstrapReplica(ctx, order); err != nil {
 			return fmt.Errorf("create %s on %s: %w", routing.CellID(order.Cell.CellId), n.report.Name, err)
 		}

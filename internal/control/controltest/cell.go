@@ -82,6 +82,10 @@ func (c *simulatedCell) applyOrderLocked(request *peerpb.ChangeCellRequest) erro
 		return status.Errorf(codes.PermissionDenied, "control epoch is %d, expected at least %d",
 			request.ControlEpoch, c.descriptor.ControlEpoch)
 	}
+	actual := &peerpb.DescriptorVersion{Incarnation: c.descriptor.Incarnation, Version: c.descriptor.Version}
+	if expected := request.ExpectedDescriptor; expected != nil && !expected.EqualVT(actual) {
+		return status.Errorf(codes.OutOfRange, "descriptor has %v, expected %v", actual, expected)
+	}
 	next := c.descriptor.CloneVT()
 	next.Version, next.ControlEpoch = next.Version+1, request.ControlEpoch
 	switch change := request.Change.(type) {
@@ -109,6 +113,7 @@ func (c *simulatedCell) applyOrderLocked(request *peerpb.ChangeCellRequest) erro
 			return status.Errorf(codes.FailedPrecondition, "node %q cannot lead", target.GetNode())
 		}
 		c.leaderID, c.term = target.ReplicaId, c.term+1
+		return nil
 	}
 	c.setDescriptorLocked(next)
 	return nil

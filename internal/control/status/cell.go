@@ -90,8 +90,8 @@ func (c *CellView) ParseOwnership() (*ownership.State, error) {
 
 func (c *CellView) evaluate() *cellindexv1.CellStatus {
 	cell := &cellindexv1.CellStatus{Id: c.ID.String(), Incarnation: c.Descriptor.GetIncarnation(), Term: c.term}
-	activeVoterCount := 0
-	for _, member := range c.listMembers() {
+	cell.Serving = c.hasActiveMajority()
+	for _, member := range c.listMembers(cell.Serving) {
 		replica := c.evaluateMember(member)
 		cell.Replicas = append(cell.Replicas, replica)
 		cell.DiskBytes = max(cell.DiskBytes, replica.DiskBytes+replica.UnflushedBytes)
@@ -103,9 +103,6 @@ func (c *CellView) evaluate() *cellindexv1.CellStatus {
 		if replica.Healthy {
 			cell.HealthyVoterCount++
 		}
-		if c.FindProgress(member.ReplicaId).GetActive() {
-			activeVoterCount++
-		}
 	}
 
 	load, contents := c.Leader.GetCell().GetLoad(), c.Leader.GetCell().GetContents()
@@ -114,7 +111,6 @@ func (c *CellView) evaluate() *cellindexv1.CellStatus {
 	cell.HasCounts = contents.CoversRoutes(c.Leader.GetCell().GetRoutes())
 	cell.RefusesWrites = c.Leader.GetCell().GetRefusesWrites()
 	cell.Leader = c.Descriptor.FindMember(c.Leader.GetReplicaId()).GetNode()
-	cell.Serving = activeVoterCount > len(cell.Voters)/2
 	switch {
 	case !cell.Serving:
 		cell.Health = cellindexv1.Health_HEALTH_UNAVAILABLE
@@ -126,16 +122,37 @@ func (c *CellView) evaluate() *cellindexv1.CellStatus {
 	return cell
 }
 
-// listMembers falls back to the routing map if no replica of the cell runs.
-func (c *CellView) listMembers() []*peerpb.Member {
-	if c.Descriptor != nil {
-		return c.Descriptor.Members
+func (c *CellView) hasActiveMajority() bool {
+	voters, activeCount := c.Descriptor.ListVoters(), 0
+	for _, voter := range voters {
+		if c.FindProgress(voter.ReplicaId).GetActive() {
+			activeCount++
+		}
 	}
-	var members []*peerpb.Member
+	return activeCount > len(voters)/2
+}
+
+// listMembers trusts only the descriptor of a serving cell. Any other can be that of a former
+// member, so each further node of the routing map that can have a replica counts as a voter.
+func (c *CellView) listMembers(isServing bool) []*peerpb.Member {
+	members := slices.Clip(c.Descriptor.GetMembers())
 	for _, node := range c.mappedNodes {
-		members = append(members, &peerpb.Member{ReplicaId: c.Replicas[node].GetReplicaId(), Node: node})
+		mayHaveReplica := c.nodeReports[node] == nil || c.Replicas[node] != nil
+		if !isServing && peerpb.FindMemberOn(members, node) == nil && (mayHaveReplica || c.Descriptor == nil) {
+			members = append(members, &peerpb.Member{ReplicaId: c.Replicas[node].GetReplicaId(), Node: node})
+		}
 	}
 	return members
+}
+
+// ListPossibleNodes returns the sorted nodes that the descriptor or the routing map lists for the cell.
+func (c *CellView) ListPossibleNodes() []string {
+	nodes := slices.Clone(c.mappedNodes)
+	for _, member := range c.Descriptor.GetMembers() {
+		nodes = append(nodes, member.Node)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 func (c *CellView) evaluateMember(member *peerpb.Member) *cellindexv1.CellReplicaStatus {

@@ -46,7 +46,7 @@ func findProblems(
 		nodeProblems,
 		findClientProblems(reports, nodes),
 		findCallProblems(cells, resultsByCell),
-		findReplicaProblems(cells),
+		findReplicaProblems(routingMap, cells),
 		findBackupProblems(cells, reports),
 		findMajorityProblems(topology, cells),
 		findIsolationProblems(routingMap, &state, cells),
@@ -184,12 +184,15 @@ func describeDisputes(disputes []*peerpb.Dispute) string {
 }
 
 // findReplicaProblems ignores learners that are merely catching up.
-func findReplicaProblems(cells []*CellView) (problems []*cellindexv1.Problem) {
+func findReplicaProblems(routingMap *routing.Map, cells []*CellView) (problems []*cellindexv1.Problem) {
 	for _, cell := range cells {
 		for _, replica := range cell.Status.Replicas {
 			hasFailed := replica.State == stateSuspect || replica.State == stateQuarantined
 			hasOwnCause := !replica.Healthy && replica.State != stateUnreachable && replica.State != stateLeaderless
-			if hasFailed || (replica.Voter && hasOwnCause) {
+			if _, isListed := routingMap.Node(replica.Node); !isListed && replica.Voter {
+				message := fmt.Sprintf("replica %d is on %s, which the routing map lacks", replica.Id, replica.Node)
+				problems = append(problems, newProblem(degraded, "replica_"+stateMissing, cell.Status.Id, message))
+			} else if hasFailed || (replica.Voter && hasOwnCause) {
 				message := fmt.Sprintf(
 					"replica %d on %s is %s: %s",
 					replica.Id,

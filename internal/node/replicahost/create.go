@@ -19,7 +19,8 @@ import (
 
 // BootstrapReplica creates this node's voter of a new cell, or of a new
 // incarnation of one. It does nothing if the node has a replica that descends
-// from descriptor, and fails if it has any other of that incarnation or a later one.
+// from descriptor, and fails if the process has had any other of that incarnation or a later one.
+// The caller excludes the replicas of earlier processes with CheckBootID.
 func (h *Host) BootstrapReplica(ctx context.Context, descriptor *peerpb.CellDescriptor, initialEffects kv.Batch) error {
 	return h.createVoter(ctx, descriptor, "", func(files *replicadir.Files) error {
 		return replica.Bootstrap(files.Log, files.Store, descriptor, initialEffects)
@@ -61,6 +62,11 @@ func (h *Host) createVoter(
 	defer h.directorySlot.Release(1)
 	existing := h.getCurrentManifest(routing.CellID(descriptor.CellId)).GetCell()
 	if existing.GetIncarnation() < descriptor.Incarnation {
+		if hosted := h.getHostedIncarnation(routing.CellID(descriptor.CellId)); hosted >= descriptor.Incarnation {
+			return status.Errorf(codes.FailedPrecondition,
+				"%s has had a replica of %s with incarnation %d, so it creates no first voter of incarnation %d",
+				h.config.Self.Name, routing.CellID(descriptor.CellId), hosted, descriptor.Incarnation)
+		}
 		return h.createReplica(descriptor, self.ReplicaId, storePath, initialize)
 	}
 	if !canDescendFrom(existing, descriptor) {
@@ -92,6 +98,16 @@ func canDescendFrom(existing, initial *peerpb.CellDescriptor) bool {
 		(existing.Version > initial.Version || len(existing.Members) == len(initial.Members))
 }
 
+// CheckBootID refuses the creation of a replica that was ordered for another process,
+// which can have had that replica on a disk that is now lost.
+func (h *Host) CheckBootID(bootID uint64) error {
+	if bootID == h.bootID {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition,
+		"boot ID is %#x, expected %#x: the node has restarted", bootID, h.bootID)
+}
+
 // CreateLearner implements peerpb.HostServiceServer.
 func (h *Host) CreateLearner(
 	ctx context.Context,
@@ -101,15 +117,11 @@ func (h *Host) CreateLearner(
 	if err != nil {
 		return nil, err
 	}
-	switch member := request.Cell.FindMember(request.ReplicaId); {
-	case request.BootId != h.bootID:
-		return nil, status.Errorf(
-			codes.FailedPrecondition,
-			"boot ID is %#x, expected %#x: the node has restarted",
-			request.BootId,
-			h.bootID,
-		)
-	case member.GetNode() != h.config.Self.Name || member.IsVoter() || request.Cell.CellId != uint32(cell):
+	if err := h.CheckBootID(request.BootId); err != nil {
+		return nil, err
+	}
+	member := request.Cell.FindMember(request.ReplicaId)
+	if member.GetNode() != h.config.Self.Name || member.IsVoter() || request.Cell.CellId != uint32(cell) {
 		return nil, status.Errorf(
 			codes.InvalidArgument,
 			"replica %d is not a learner of %s on node %q",

@@ -122,6 +122,8 @@ type Host struct {
 	// replicas lists each cell's replicas by ascending sequence. Invariant: every
 	// element but the last is suspect.
 	replicas map[routing.CellID][]*hostedReplica
+	// hostedIncarnations has, by cell, the highest incarnation of which this process has had a replica.
+	hostedIncarnations map[routing.CellID]uint64
 }
 
 // Open reads the manifests of the stored replicas. It does not start them.
@@ -141,6 +143,8 @@ func Open(config Config) (*Host, error) {
 		voted:         make(chan struct{}, 1),
 		directorySlot: semaphore.NewWeighted(1),
 		replicas:      map[routing.CellID][]*hostedReplica{},
+
+		hostedIncarnations: map[routing.CellID]uint64{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.admitted, h.admitAll = context.WithCancel(context.Background())
@@ -226,9 +230,18 @@ func (h *Host) addReplica(r *hostedReplica) {
 		r.predecessorStopped = predecessor.stopped
 		predecessor.markSuspectOrLog(&peerpb.Suspicion{Reason: "superseded by " + r.name.String()})
 	}
+	incarnation := r.getManifest().Cell.GetIncarnation()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.replicas[r.name.Cell] = append(h.replicas[r.name.Cell], r)
+	// A manifest that is too damaged to name its incarnation belongs at least to the first.
+	h.hostedIncarnations[r.name.Cell] = max(h.hostedIncarnations[r.name.Cell], incarnation, 1)
+}
+
+func (h *Host) getHostedIncarnation(cell routing.CellID) uint64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.hostedIncarnations[cell]
 }
 
 func (h *Host) forgetReplica(r *hostedReplica) {

@@ -38,6 +38,10 @@ type Machine struct {
 	isStoreFull, refusesDeletions                       atomic.Bool
 	// resumed is nil or closed, except while the process is paused.
 	resumed atomic.Pointer[chan struct{}]
+	// callPause is nil unless Region.ScheduleLeaderPause has set it.
+	callPause atomic.Pointer[LeaderPause]
+	// isCutOff is set while that pause lasts.
+	isCutOff bool
 	// process is nil unless the node is running.
 	process *process
 }
@@ -79,6 +83,7 @@ func (m *Machine) Start() {
 		Network:         endpoint,
 		WallClock:       func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
 		BeforeTick:      m.waitUntilResumed,
+		InterceptCall:   m.interceptCall,
 		WrapBackupStore: func(store blob.Store) blob.Store { return storeConnection{store, m, hasEnded} },
 	})
 	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {

@@ -188,10 +188,15 @@ func (r *Region) Connect(machine *Machine) *grpc.ClientConn {
 // ConnectToControl returns the operator's connection to the control cell's leader, once there is one.
 func (r *Region) ConnectToControl() *grpc.ClientConn {
 	r.t.Helper()
+	return r.Connect(r.findControlLeader())
+}
+
+func (r *Region) findControlLeader() *Machine {
+	r.t.Helper()
 	status := r.WaitUntil("the control cell serves", func(status *cellindexv1.RegionStatus) bool {
 		return status.Control.Serving
 	})
-	return r.Connect(r.FindMachine(status.Control.Leader))
+	return r.FindMachine(status.Control.Leader)
 }
 
 // WaitUntil returns the first status that satisfies condition, within RecoveryTimeout.
@@ -217,7 +222,7 @@ func (r *Region) fetchStatus() (*cellindexv1.RegionStatus, error) {
 	// Control nodes come last, and directed faults rarely cut them off.
 	observer := r.Machines[0]
 	for _, machine := range r.Machines {
-		if machine.IsRunning() {
+		if machine.IsRunning() && !machine.isCutOff {
 			observer = machine
 		}
 	}
