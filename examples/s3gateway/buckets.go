@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 	"encoding/xml"
+	"strings"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3err"
@@ -14,13 +14,14 @@ import (
 )
 
 func (g *gateway) CreateBucket(ctx context.Context, input *s3.CreateBucketInput, _ []byte) error {
+	normalizeRequest(ctx) // versitygw reads no ACL before this operation.
 	if err := checkElements(getExchange(ctx).Request.Body(), "LocationConstraint"); err != nil {
 		return err
 	}
 	_, err := callIndex(ctx, g.index.CreateBucket, &cellindexv1.CreateBucketRequest{
 		Account:           g.getAccount(ctx),
 		Bucket:            *input.Bucket,
-		ObjectLockEnabled: aws.ToBool(input.ObjectLockEnabledForBucket),
+		ObjectLockEnabled: strings.EqualFold(getHeader(ctx, lockEnabledHeader), "true"),
 	})
 	return convertError(err)
 }

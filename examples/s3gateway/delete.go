@@ -100,7 +100,7 @@ func (g *gateway) DeleteObjects(
 		return output, s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	err := checkElements(getConditions(ctx).deleteDocument,
-		"Quiet", "Object/Key", "Object/VersionId", "Object/ETag", "Object/Size", "Object/LastModifiedTime")
+		"Quiet", "Object*", "Object/Key", "Object/VersionId", "Object/ETag", "Object/Size", "Object/LastModifiedTime")
 	if err != nil {
 		return output, err
 	}

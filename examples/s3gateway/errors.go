@@ -68,6 +68,10 @@ func newInvalidRequest(format string, arguments ...any) error {
 	return newS3Error("InvalidRequest", http.StatusBadRequest, format, arguments...)
 }
 
+func newMalformedXML(format string, arguments ...any) error {
+	return newS3Error("MalformedXML", http.StatusBadRequest, format, arguments...)
+}
+
 func newS3Error(code string, status int, format string, arguments ...any) error {
 	return s3err.APIError{Code: code, HTTPStatusCode: status, Description: fmt.Sprintf(format, arguments...)}
 }

@@ -20,6 +20,11 @@ func (g *gateway) putLifecycle(ctx context.Context, bucket, _ string) error {
 	if err != nil {
 		return err
 	}
+	for _, rule := range parsed.Rules {
+		if err := rule.Filter.checkSchema(1); err != nil {
+			return err
+		}
+	}
 	encoded, err := xml.Marshal(parsed)
 	if err != nil {
 		return err
@@ -97,8 +102,8 @@ func (g *gateway) setExpirationHeader(
 	loadContext, cancel := context.WithTimeout(ctx, expirationHeaderTimeout)
 	defer cancel()
 	rules, _, _ := g.loadRules(loadContext, configurationID{g.getAccount(ctx), bucket, revision}, subject.key)
-	if found := (lifecycleSchedule{rules, fullDay}).findCurrentExpiry(subject, lastModifiedMs); found.ruleID != "" {
+	if found := (lifecycleSchedule{rules, fullDay}).findCurrentExpiry(subject, lastModifiedMs); found.rule != nil {
 		getExchange(ctx).Response.Header.Set("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`,
-			found.time.UTC().Format(http.TimeFormat), url.PathEscape(found.ruleID)))
+			found.time.UTC().Format(http.TimeFormat), url.PathEscape(found.rule.ID)))
 	}
 }

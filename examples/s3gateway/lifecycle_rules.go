@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/xml"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -26,6 +28,7 @@ const (
 
 // lifecycleElements lack the transitions, because the gateway has one kind of storage.
 var lifecycleElements = parseNames(
+	"Rule* Rule/Filter/Tag* Rule/Filter/And/Tag*",
 	"Rule/ID Rule/Status Rule/Prefix Rule/Filter/Prefix Rule/Filter/Tag/Key Rule/Filter/Tag/Value",
 	"Rule/Filter/ObjectSizeGreaterThan Rule/Filter/ObjectSizeLessThan Rule/Filter/And/Prefix Rule/Filter/And/Tag/Key",
 	"Rule/Filter/And/Tag/Value Rule/Filter/And/ObjectSizeGreaterThan Rule/Filter/And/ObjectSizeLessThan",
@@ -58,8 +61,36 @@ type lifecycleRule struct {
 type lifecycleFilter struct {
 	Prefix                                    *string
 	Tags                                      []struct{ Key, Value string } `xml:"Tag"`
-	ObjectSizeGreaterThan, ObjectSizeLessThan *int64
+	ObjectSizeGreaterThan, ObjectSizeLessThan *sizeBound
 	And                                       *lifecycleFilter
+}
+
+// sizeBound refuses an empty element, which encoding/xml would read as 0.
+type sizeBound int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (b *sizeBound) UnmarshalText(text []byte) error {
+	parsed, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	*b = sizeBound(parsed)
+	return err
+}
+
+// checkSchema is for new rules only, because stored ones must stay in effect.
+func (f *lifecycleFilter) checkSchema(maxTagCount int) error {
+	if f == nil {
+		return nil
+	}
+	isNegative := func(bound *sizeBound) bool { return bound != nil && *bound < 0 }
+	hasEmptyKey := slices.ContainsFunc(f.Tags, func(tag struct{ Key, Value string }) bool { return tag.Key == "" })
+	switch {
+	case len(f.Tags) > maxTagCount:
+		return newMalformedXML("a Filter has %d Tag elements, expected them inside And", len(f.Tags))
+	case f.And != nil && f.And.Prefix == nil && !f.And.dependsOnContent():
+		return newMalformedXML("an And element is empty; an empty Filter matches every object")
+	case hasEmptyKey || isNegative(f.ObjectSizeGreaterThan) || isNegative(f.ObjectSizeLessThan):
+		return newInvalidArgument("a Filter has a Tag without a Key, or a negative size")
+	}
+	return f.And.checkSchema(math.MaxInt)
 }
 
 // parseLifecycle checks a request's document, and gives each rule an ID.
@@ -157,8 +188,8 @@ func (f *lifecycleFilter) matchesSubject(subject ruleSubject) bool {
 		}
 	}
 	return strings.HasPrefix(subject.key, aws.ToString(f.Prefix)) && f.And.matchesSubject(subject) &&
-		(f.ObjectSizeGreaterThan == nil || subject.size > *f.ObjectSizeGreaterThan) &&
-		(f.ObjectSizeLessThan == nil || subject.size < *f.ObjectSizeLessThan)
+		(f.ObjectSizeGreaterThan == nil || sizeBound(subject.size) > *f.ObjectSizeGreaterThan) &&
+		(f.ObjectSizeLessThan == nil || sizeBound(subject.size) < *f.ObjectSizeLessThan)
 }
 
 // lifecycleSchedule computes when the enabled rules of a bucket act.
@@ -167,13 +198,13 @@ type lifecycleSchedule struct {
 	day   time.Duration
 }
 
-// expiry has an empty ruleID if no rule applies.
+// expiry has a nil rule if none applies.
 type expiry struct {
-	time   time.Time
-	ruleID string
+	time time.Time
+	rule *lifecycleRule
 }
 
-func (e expiry) isDue(now time.Time) bool { return e.ruleID != "" && !now.Before(e.time) }
+func (e expiry) isDue(now time.Time) bool { return e.rule != nil && !now.Before(e.time) }
 
 // addDays rounds up to the next midnight UTC.
 func (s lifecycleSchedule) addDays(startMs int64, dayCount int) time.Time {
@@ -190,8 +221,8 @@ func (s lifecycleSchedule) findEarliest(
 			!rule.Filter.matchesSubject(subject) {
 			continue
 		}
-		if end := getTime(rule); end != nil && (earliest.ruleID == "" || end.Before(earliest.time)) {
-			earliest = expiry{*end, rule.ID}
+		if end := getTime(rule); end != nil && (earliest.rule == nil || end.Before(earliest.time)) {
+			earliest = expiry{*end, rule}
 		}
 	}
 	return earliest

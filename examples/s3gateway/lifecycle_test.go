@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"encoding/xml"
 	"fmt"
 	"net/http"
 	"strings"
@@ -41,9 +42,9 @@ func TestRulesSelectTheSameEntriesWithEveryPageSize(t *testing.T) {
 		{expireAfterThreeDays, "d2 v1", ""},
 		{removeMarkers, "d18", "d18"},
 		{removeMarkers, "d2 d1", ""},
-		{expireNoncurrent, "v16 v15 d3 v2", "d3 v2"},
+		{expireNoncurrent, "v16 v15 d3 v2", "v2 d3"},
 		{expireNoncurrent, "v1", ""},
-		{keepOneVersion, "v5 d4 v3 v2 v1", "v2 v1"},
+		{keepOneVersion, "v5 d4 v3 v2 v1", "v1 v2"},
 		{"<Filter><Tag><Key>a</Key><Value>b</Value></Tag></Filter><Expiration><Days>1</Days></Expiration>", "v1", ""},
 		{"<Prefix>other</Prefix><Expiration><Date>2020-01-01T00:00:00Z</Date></Expiration>", "v1", ""},
 		{"<Prefix></Prefix><Expiration><Date>2020-01-01T00:00:00Z</Date></Expiration>", "v18", "current"},
@@ -115,6 +116,16 @@ func TestBucketDocuments(t *testing.T) {
 		require.Equal(t, 501, putRules(formatRules("<Filter/><Transition><Days>1</Days></Transition>")))
 		require.Equal(t, 400, putRules(formatRules("<Expiration><Days>1</Days></Expiration>")))
 		require.Equal(t, 400, putRules(formatRules("<Filter/><NoncurrentVersionExpiration/>")))
+		for _, filter := range []string{
+			"<Filter>logs/</Filter>", "<Filter><Prefix>logs/</Prefix><Prefix/></Filter>", `<Filter Prefix="logs/"/>`,
+			"<Filter><Prefix>logs/</Prefix></Filter><Filter/>", "<Filter><And>logs/</And></Filter>",
+			"<Filter><And/></Filter>", "<Filter><ObjectSizeGreaterThan/></Filter>", "logs/<Filter/>",
+			"<Filter><ObjectSizeGreaterThan>-1</ObjectSizeGreaterThan></Filter>", "<Filter><Tag/></Filter>",
+			"<Filter><Tag><Key>a</Key></Tag><Tag><Key>b</Key></Tag></Filter>",
+		} {
+			require.Equal(t, 400, putRules(strings.Replace(valid, "<Filter/>", filter, 1)), filter)
+		}
+		require.Equal(t, 400, putRules(valid+valid))
 		require.Equal(t, 400, putRules(valid, "Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg=="))
 		require.Equal(t, 403, putRules(valid, "X-Amz-Expected-Bucket-Owner: other"))
 		status, _ := h.sendRequest(h.newRequest(http.MethodPut, "photos?lifecycle", valid))
@@ -124,7 +135,7 @@ func TestBucketDocuments(t *testing.T) {
 	})
 
 	t.Run("replies follow a change of the rules", func(t *testing.T) {
-		require.Equal(t, 200, putRules(formatRules("<ID>a b</ID>"+expireAfterThreeDays)))
+		require.Equal(t, 200, putRules("\ufeff"+xml.Header+formatRules("\r\n <ID>a b</ID>"+expireAfterThreeDays)+"\r\n"))
 		stored := requireResult(h.s3.GetBucketLifecycleConfiguration(ctx, getRules))(t)
 		require.EqualValues(t, 3, *stored.Rules[0].Expiration.Days)
 		expiration := requireResult(h.putObject("k", "A", s3.PutObjectInput{}))(t).Expiration

@@ -80,6 +80,9 @@ func (g *gateway) listObjects(
 	return document, page, nil
 }
 
+// endOfKeyMarker stands for an empty version_id_marker, because some S3 clients would keep their previous one.
+const endOfKeyMarker = "0000000000000000"
+
 func (g *gateway) ListObjectVersions(
 	ctx context.Context, input *s3.ListObjectVersionsInput,
 ) (empty s3response.ListVersionsResult, _ error) {
@@ -92,6 +95,9 @@ func (g *gateway) ListObjectVersions(
 		KeyMarker:       aws.ToString(input.KeyMarker),
 		VersionIdMarker: aws.ToString(input.VersionIdMarker),
 	}
+	if request.VersionIdMarker == endOfKeyMarker {
+		request.VersionIdMarker = ""
+	}
 	page, err := callIndex(ctx, g.index.ListObjectVersions, request)
 	if err != nil {
 		return empty, convertError(err)
@@ -99,9 +105,12 @@ func (g *gateway) ListObjectVersions(
 	encoder := g.newListingEncoder(ctx)
 	document := encoder.newDocument("ListVersionsResult", request, page)
 	document.Name, document.MaxKeys = input.Bucket, input.MaxKeys
-	document.KeyMarker, document.VersionIDMarker = encoder.encodeKey(request.KeyMarker), &request.VersionIdMarker
+	document.KeyMarker, document.VersionIDMarker = encoder.encodeKey(request.KeyMarker), input.VersionIdMarker
 	document.NextKeyMarker = encoder.encodeOptionalKey(page.NextKeyMarker)
 	document.NextVersionIDMarker = omitZero(page.NextVersionIdMarker)
+	if count := len(page.Versions); count > 0 && page.Versions[count-1].Key == page.NextKeyMarker {
+		document.NextVersionIDMarker = new(cmp.Or(page.NextVersionIdMarker, endOfKeyMarker))
+	}
 	for _, version := range page.Versions {
 		entry := encoder.encodeObject("Version", version)
 		entry.VersionID, entry.IsLatest = &version.VersionId, &version.IsLatest

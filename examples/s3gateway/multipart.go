@@ -131,7 +131,7 @@ func parseCopyRange(sourceSize int64, header string) (offset, length int64, err 
 var completionElements = []string{
 	"Part/PartNumber", "Part/ETag", "Part/ChecksumCRC32", "Part/ChecksumCRC32C", "Part/ChecksumCRC64NVME",
 	"Part/ChecksumMD5", "Part/ChecksumSHA1", "Part/ChecksumSHA256", "Part/ChecksumSHA512", "Part/ChecksumXXHASH3",
-	"Part/ChecksumXXHASH64", "Part/ChecksumXXHASH128",
+	"Part/ChecksumXXHASH64", "Part/ChecksumXXHASH128", "Part*",
 }
 
 func (g *gateway) CompleteMultipartUpload(

@@ -39,6 +39,7 @@ type operation struct {
 
 const (
 	copySourceHeader     = "x-amz-copy-source"
+	lockEnabledHeader    = "x-amz-bucket-object-lock-enabled"
 	metadataHeaderPrefix = "x-amz-meta-"
 
 	etagConditionHeaders = "if-match if-none-match"
@@ -93,7 +94,7 @@ var operations = []operation{
 	{"GetBucketLifecycleConfiguration", http.MethodGet, bucketResource, parseNames("lifecycle"), nil, nil},
 	{"DeleteBucketLifecycle", http.MethodDelete, bucketResource, parseNames("lifecycle"), nil, nil},
 	{"CreateBucket", http.MethodPut, bucketResource, nil, nil,
-		parseNames(checksumHeaders, "x-amz-acl x-amz-object-ownership x-amz-bucket-object-lock-enabled")},
+		parseNames(checksumHeaders, "x-amz-acl x-amz-object-ownership", lockEnabledHeader)},
 	{"HeadBucket", http.MethodHead, bucketResource, nil, nil, nil},
 	{"DeleteBucket", http.MethodDelete, bucketResource, nil, nil, nil},
 	{"GetBucketLocation", http.MethodGet, bucketResource, parseNames("location"), nil, nil},

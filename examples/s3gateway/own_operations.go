@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"net/http"
-	"net/url"
-	"strings"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/controllers"
@@ -55,13 +53,12 @@ func (g *gateway) serveOwnOperation(ctx fiber.Ctx) error {
 	if handle == nil {
 		return nil
 	}
-	path, _ := url.PathUnescape(string(exchange.URI().PathOriginal())) // checkRequest has checked it.
-	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	path := ctx.Locals(pathKey{}).(resourcePath)
 	exchange.Response.ResetBody()
 	exchange.SetStatusCode(http.StatusOK)
 	err := readLifecycleBody(ctx)
 	if err == nil {
-		err = handle(exchange, bucket, key)
+		err = handle(exchange, path.bucket, path.key)
 	}
 	if err == nil {
 		return nil

@@ -23,6 +23,7 @@ type (
 	documentKey   struct{}
 	conditionsKey struct{}
 	operationKey  struct{}
+	pathKey       struct{}
 )
 
 // getExchange returns the request and response behind the context of a backend method.
@@ -153,7 +154,7 @@ func extractConditions(exchange *fasthttp.RequestCtx) conditions {
 	extracted := conditions{ifMatch: extractHeader("If-Match"), ifNoneMatch: extractHeader("If-None-Match")}
 	if exchange.IsPost() && exchange.QueryArgs().Has("delete") {
 		extracted.deleteDocument = bytes.Clone(exchange.Request.Body())
-		exchange.Request.SetBody(bytes.ReplaceAll(extracted.deleteDocument, []byte("ETag>"), []byte("Skip>")))
+		exchange.Request.SetBody(removeElements(extracted.deleteDocument, "ETag"))
 	}
 	return extracted
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -17,6 +18,11 @@ const (
 	maxRateLimitBackoff = 4 * time.Millisecond
 	// rateLimitTimeout leaves a write half of the time until its commit deadline.
 	rateLimitTimeout = callTimeout / 2
+
+	// A background task backs off for longer, so that requests get most of the allowance.
+	minTaskBackoff, maxTaskBackoff = 20 * time.Millisecond, time.Second
+	// taskRateLimitTimeout ends a task for whose next call the requests leave no allowance.
+	taskRateLimitTimeout = 5 * time.Minute
 )
 
 // admissionKey is the key of a user value that is set once a call to bucket has passed the rate limits.
@@ -42,6 +48,25 @@ func retryIfAdmitted[Result any](ctx context.Context, bucket string, call func()
 		}
 		if ctx.Value(key) == nil || time.Now().After(deadline) {
 			return result, err
+		}
+	}
+}
+
+// callPaced repeats a call of a background task after RATE_LIMITED. A task that restarted
+// instead would stop at the same page of a long listing every time.
+func callPaced[Request, Response any](
+	ctx context.Context, method func(context.Context, Request) (Response, error), request Request,
+) (Response, error) {
+	deadline := time.Now().Add(taskRateLimitTimeout)
+	for backoff := minTaskBackoff; ; backoff = min(2*backoff, maxTaskBackoff) {
+		response, err := method(ctx, request)
+		if !errors.Is(err, cellindexv1.Error_RATE_LIMITED) || time.Now().After(deadline) {
+			return response, err
+		}
+		select {
+		case <-ctx.Done():
+			return response, err
+		case <-time.After(backoff):
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (g *gateway) relabelBucket(ctx context.Context, address string) error {
 		return err
 	}
 	for request := (&cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket}); ; {
-		page, err := g.index.ListObjectVersions(ctx, request)
+		page, err := callPaced(ctx, g.index.ListObjectVersions, request)
 		if err != nil {
 			return err
 		}

@@ -1,12 +1,8 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/xml"
-	"errors"
-	"io"
 	"net/url"
 	"slices"
 	"strconv"
@@ -29,11 +25,16 @@ func checkRequest(ctx fiber.Ctx) error {
 			return err
 		}
 	}
-	selected, err := findOperation(request, headers)
+	path, err := parseResourcePath(string(request.URI().PathOriginal()))
+	if err != nil {
+		return err
+	}
+	selected, err := findOperation(request, path.getKind(), headers)
 	if err != nil {
 		return err
 	}
 	ctx.Locals(operationKey{}, selected.name)
+	ctx.Locals(pathKey{}, path)
 	if err := selected.checkQuery(request.URI().QueryArgs(), headers); err != nil {
 		return err
 	}
@@ -59,11 +60,7 @@ func (h headerValues) addValue(name, value string) error {
 	return nil
 }
 
-func findOperation(request *fasthttp.Request, headers headerValues) (operation, error) {
-	resource, err := parseResourceKind(string(request.URI().PathOriginal()))
-	if err != nil {
-		return operation{}, err
-	}
+func findOperation(request *fasthttp.Request, resource resourceKind, headers headerValues) (operation, error) {
 	isAbsent := func(selector string) bool {
 		if selector == copySourceHeader {
 			_, isPresent := headers[selector]
@@ -80,18 +77,26 @@ func findOperation(request *fasthttp.Request, headers headerValues) (operation, 
 	return operation{}, newNotImplemented("no supported %s operation has this path and query", request.Header.Method())
 }
 
-func parseResourceKind(escapedPath string) (resourceKind, error) {
+// resourcePath is the decoded path of a request. It is parsed once, because versitygw overwrites the escaped one.
+type resourcePath struct{ bucket, key string }
+
+func parseResourcePath(escapedPath string) (resourcePath, error) {
 	path, err := url.PathUnescape(escapedPath)
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	switch {
-	case err != nil || (bucket == "" && key != ""):
-		return 0, s3err.GetAPIError(s3err.ErrInvalidURI)
-	case bucket == "":
-		return serviceResource, nil
-	case key == "":
-		return bucketResource, nil
+	if err != nil || (bucket == "" && key != "") {
+		return resourcePath{}, s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
-	return objectResource, nil
+	return resourcePath{bucket, key}, nil
+}
+
+func (p resourcePath) getKind() resourceKind {
+	switch {
+	case p.bucket == "":
+		return serviceResource
+	case p.key == "":
+		return bucketResource
+	}
+	return objectResource
 }
 
 // checkQuery adds to headers those that the query carries.
@@ -147,6 +152,12 @@ func checkValue(name, value string) error {
 	if _, err := strconv.ParseInt(value, 10, 32); err != nil && name == "partNumber" { // versitygw would truncate it.
 		return s3err.GetInvalidArgumentErr(s3err.InvalidArgPartNumber, value)
 	}
+	if name == "versionId" && value == "" { // The index would take it for the current version.
+		return s3err.GetInvalidArgumentErr(s3err.InvalidArgEmptyVersionId, "")
+	}
+	if name == lockEnabledHeader && !strings.EqualFold(value, "true") && !strings.EqualFold(value, "false") {
+		return newInvalidArgument("%s is %q, expected true or false", name, value)
+	}
 	if supported, isRestricted := supportedValues[name]; isRestricted && !slices.Contains(supported, value) {
 		return newNotImplemented("%s is %q, expected one of %q", name, value, supported)
 	}
@@ -183,30 +194,4 @@ func checkFormFields(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// checkElements refuses an XML document with an element below its root that encoding/xml would skip.
-// Each of supportedPaths is relative to the root, and includes the elements above it.
-func checkElements(document []byte, supportedPaths ...string) error {
-	decoder := xml.NewDecoder(bytes.NewReader(document))
-	for names := []string(nil); ; {
-		token, err := decoder.Token()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
-			return s3err.GetAPIError(s3err.ErrMalformedXML)
-		}
-		switch element := token.(type) {
-		case xml.StartElement:
-			names = append(names, element.Name.Local)
-			path := strings.Join(names[1:], "/")
-			includesPath := func(supported string) bool { return strings.HasPrefix(supported+"/", path+"/") }
-			if path != "" && !slices.ContainsFunc(supportedPaths, includesPath) {
-				return newNotImplemented("element %s is not supported", path)
-			}
-		case xml.EndElement:
-			names = names[:len(names)-1]
-		}
-	}
 }

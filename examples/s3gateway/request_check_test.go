@@ -53,6 +53,11 @@ func testRefusedRequests(t *testing.T, h *harness) {
 		{"POST", "photos?delete", "", "<Delete><Object><Key>k</Key><Etag>x</Etag></Object></Delete>", 501},
 		{"POST", "photos?delete", "", "<Delete><Object><Key>k</Key><VersionId/></Object></Delete>", 400},
 		{"POST", "photos?delete", "", "<Delete><Object><Key>k</Key></Object><VersionId>1</VersionId></Delete>", 501},
+		{"POST", "photos?delete", "", "<Delete><Object><Key>source</Key><Key>k</Key></Object></Delete>", 400},
+		{"POST", "photos?delete", "", "<Delete><Object><Key>k</Key>version</Object></Delete>", 400},
+		{"POST", "photos?delete", "", `<Delete><Object VersionId="1"><Key>k</Key></Object></Delete>`, 400},
+		{"PUT", "photos/k?tagging", "", "<Tagging><TagSet>a=b</TagSet></Tagging>", 400},
+		{"PUT", "new", "x-amz-bucket-object-lock-enabled: yes", "", 400},
 		{"PUT", "photos/k?tagging", "", "<Tagging><Tagset><Tag><Key>a</Key></Tag></Tagset></Tagging>", 501},
 		{"PUT", "photos/k?tagging", "", "<Tagging><Tag><Key>a</Key><Value>b</Value></Tag></Tagging>", 501},
 		{"POST", "photos/k?uploadId=1", "", "<CompleteMultipartUpload>" +

@@ -8,7 +8,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-var taggingElements = []string{"TagSet/Tag/Key", "TagSet/Tag/Value"}
+var taggingElements = []string{"TagSet/Tag*", "TagSet/Tag/Key", "TagSet/Tag/Value"}
 
 func (g *gateway) GetObjectTagging(ctx context.Context, bucket, key, versionID string) (map[string]string, error) {
 	response, err := callIndex(ctx, g.index.GetObjectTagging, &cellindexv1.GetObjectTaggingRequest{
