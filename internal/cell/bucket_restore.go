@@ -75,6 +75,9 @@ func (r BucketRestorer) PlanRestore(
 		return nil, err
 	}
 	plan := &cellindexv1.BucketRestorePlan{}
+	if err := restore.PlanSettings(view, plan); err != nil {
+		return nil, err
+	}
 	return plan, restore.ScanChanges(ctx, view, func(change index.VersionRestore) error {
 		countRestoreChanges(plan, change)
 		return nil
@@ -104,7 +107,8 @@ func (r BucketRestorer) setMajorityTime(restore *index.BucketRestore) error {
 func (r BucketRestorer) StartRestore(
 	ctx context.Context, restore *index.BucketRestore,
 ) (*cellindexv1.BucketRestorePlan, error) {
-	if err := waitForRestoreStep(ctx, r.proposeStep(restore, index.RestoreStep{})); err != nil {
+	settings := &cellindexv1.BucketRestorePlan{}
+	if err := waitForRestoreStep(ctx, r.proposeStep(restore, index.RestoreStep{Settings: settings})); err != nil {
 		return nil, err
 	}
 	view, err := r.openView(restore.GetStart())
@@ -112,7 +116,11 @@ func (r BucketRestorer) StartRestore(
 		return nil, err
 	}
 	defer view.Close()
-	return r.ContinueRestore(ctx, restore, view)
+	plan, err := r.ContinueRestore(ctx, restore, view)
+	if err == nil {
+		plan.ChangedSettings, plan.OmittedSettings = settings.ChangedSettings, settings.OmittedSettings
+	}
+	return plan, err
 }
 
 // ContinueRestore completes a restore that has started. initial is the bucket at its first step,

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,6 +33,10 @@ func newBucketRestoreCommand(env *environment) *cobra.Command {
 bucket serves meanwhile, and shows a mix of both states until the command ends.
 A version under a retention or legal hold stays as it is.
 
+An existing bucket keeps its settings, except that it gets the versioning and Object
+Lock which the restored versions need. A deleted bucket returns with its settings,
+but without its lifecycle rules. The plan lists each setting that differs.
+
 Without --confirm, the command prints its plan, changes nothing and exits 3. It also
 exits 3 if the time is not restorable. Ctrl-C does not stop a confirmed restore.`,
 		Example: "  cellindex bucket restore acme/photos --time 2027-01-08T14:30:00Z --confirm",
@@ -51,6 +56,8 @@ exits 3 if the time is not restorable. Ctrl-C does not stop a confirmed restore.
 	}
 	command.Flags().StringVar(&timeText, "time", "", "The `RFC3339` time whose state to restore")
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "Apply the plan")
+	command.Flags().BoolVar(&request.RestoreSettings, "restore-settings", false,
+		"Also restore all documents, the versioning and the default retention")
 	addUnverifiedLocationsFlag(command, &request.AcceptUnverifiedLocations)
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	requireFlags(command, "time")
@@ -72,6 +79,12 @@ func restoreBucket(ctx context.Context, env *environment, request *cellindexv1.R
 	summary := fmt.Sprintf(format, subject, plan.RestoredVersionCount, plan.RemovedVersionCount)
 	if plan.LockedVersionCount > 0 {
 		summary += fmt.Sprintf(" Object Lock keeps %d other versions as they are.", plan.LockedVersionCount)
+	}
+	if len(plan.ChangedSettings) > 0 {
+		summary += "\nChanges to the settings: " + strings.Join(plan.ChangedSettings, "; ") + "."
+	}
+	if len(plan.OmittedSettings) > 0 {
+		summary += "\nOnly --restore-settings would " + strings.Join(plan.OmittedSettings, "; ") + "."
 	}
 	if err := printResult(env, plan, printLine(summary)); err != nil || plan.Applied {
 		return err

@@ -84,7 +84,7 @@ func TestDocumentsFollowTheirBucketUnderNewRevisions(t *testing.T) {
 	f.executeRequest(&pb.DeleteBucketRequest{})
 	f.executeRequest(&pb.CreateBucketRequest{})
 	f.requireDocument("policy", "", 0)
-	f.restoreFrom(earlier)
+	f.restoreWithSettings(earlier)
 	requireNewRevision()
 
 	f.executeRequest(&pb.DeleteBucketRequest{})

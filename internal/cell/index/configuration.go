@@ -102,19 +102,6 @@ func (d *bucketDeletion) deleteConfiguration() error {
 	return d.deleteIfStored(d.encodeConfigurationKey())
 }
 
-func prepareConfigurationCopy(earlier *bucketReader) (recordCopy, error) {
-	restored, err := earlier.readConfiguration()
-	update := func(current *cellindexv1.BucketConfiguration) *cellindexv1.BucketConfiguration {
-		next := restored.CloneVT()
-		if next.Versioning == cellindexv1.Bucket_UNVERSIONED && current.Versioning != next.Versioning {
-			// An unversioned bucket can have no history, which a concurrent write may have added.
-			next.Versioning = cellindexv1.Bucket_SUSPENDED
-		}
-		return next
-	}
-	return func(b *bucketWriter) error { return b.updateConfiguration(update) }, err
-}
-
 func (b *bucketReader) exportConfiguration(firstPage *cellindexv1.ExportBucketResponse) (err error) {
 	if firstPage.Configuration, err = b.readConfiguration(); err == nil {
 		firstPage.Configuration.Standby, firstPage.Configuration.ChangeFeedEnabled = nil, false

@@ -42,12 +42,12 @@ func TestEachChangeOfTheConfigurationRaisesItsRevision(t *testing.T) {
 	earlier := f.copyState()
 	f.suspendVersioning()
 	requireChange(pb.Bucket_SUSPENDED)
-	f.restoreFrom(earlier)
+	f.restoreWithSettings(earlier)
 	requireChange(pb.Bucket_ENABLED)
 	f.executeRequest(&pb.DeleteBucketRequest{})
 	f.executeRequest(&pb.CreateBucketRequest{})
 	requireEqualMessages(t, &pb.BucketConfiguration{}, f.exportConfiguration())
-	f.restoreFrom(earlier)
+	f.restoreWithSettings(earlier)
 	requireChange(pb.Bucket_ENABLED)
 }
 
@@ -61,7 +61,7 @@ func TestVersioningFromBeforeTheUpgradeIsTheConfiguration(t *testing.T) {
 	f.scope.ProtocolVersion = peerpb.CurrentProtocol
 	requireEqualMessages(t, &pb.BucketConfiguration{Versioning: pb.Bucket_ENABLED}, f.exportConfiguration())
 	f.suspendVersioning()
-	f.restoreFrom(earlier)
+	f.restoreWithSettings(earlier)
 	require.Equal(t, pb.Bucket_ENABLED, f.exportConfiguration().Versioning)
 }
 
@@ -84,7 +84,7 @@ func TestImportRestoreAndExportCopyTheWholeConfiguration(t *testing.T) {
 	f.executeRequest(&pb.DeleteBucketRequest{})
 	f.executeRequest(&pb.CreateBucketRequest{})
 	require.Nil(t, ExtractFurtherSettings(f.exportConfiguration()))
-	f.restoreFrom(earlier)
+	f.restoreWithSettings(earlier)
 	requireSetting(pb.Bucket_SUSPENDED)
 	require.NoError(t, f.importSegment(newLastSegment(0, &pb.ObjectVersion{Key: "k"})))
 	requireSetting(pb.Bucket_ENABLED)

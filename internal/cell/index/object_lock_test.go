@@ -125,6 +125,7 @@ func TestNoPathRemovesAProtectedVersionOrFreesItsLocation(t *testing.T) {
 				f.attemptRemovals(id)
 				f.restoreFrom(empty)
 				f.restoreFrom(unprotected)
+				f.restoreWithSettings(empty)
 				f.moveToNewStore()
 				f.deleteObject("k", "")
 				f.deleteObject("k", f.putObject("k", "A")) // The other version shares the location.

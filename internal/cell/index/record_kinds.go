@@ -56,7 +56,7 @@ var recordKinds = []*recordKind{
 		name: "bucket", layout: keyLayout{bucketKeyspace, "", anySize},
 		minProtocolVersion: everyProtocolVersion, order: perPartition,
 		onDeletion:    &deletionRule{apply: (*bucketDeletion).markDeleted},
-		onRestore:     &restoreRule{readsEarlierState: true, prepareCopy: prepareBucketRecordCopy},
+		onRestore:     restoredByFirstStep,
 		onExport:      &exportRule{describeBucket: (*bucketReader).exportVersioning},
 		onImport:      &importRule{commit: (*bucketWriter).createImportedBucket},
 		verifyRecords: skipVerification, countRecords: countNoRecords,
@@ -172,7 +172,7 @@ var recordKinds = []*recordKind{
 		name: "configuration", layout: configurationLayout,
 		minProtocolVersion: configurationProtocolVersion, order: perPartition,
 		onDeletion:    &deletionRule{apply: (*bucketDeletion).deleteConfiguration},
-		onRestore:     &restoreRule{readsEarlierState: true, prepareCopy: prepareConfigurationCopy},
+		onRestore:     restoredByFirstStep,
 		onExport:      &exportRule{describeBucket: (*bucketReader).exportConfiguration},
 		onImport:      &importRule{commit: (*bucketWriter).importConfiguration},
 		verifyRecords: (*bucketReader).verifyConfiguration, countRecords: countNoRecords,
@@ -241,12 +241,7 @@ type restoreRule struct {
 	readsEarlierState bool
 	// hasVersions makes ScanChanges compare the records as versions.
 	hasVersions bool
-	// prepareCopy, if set, reads the earlier state once. Every step calls its result.
-	prepareCopy func(earlier *bucketReader) (recordCopy, error)
 }
-
-// recordCopy writes records of an earlier state.
-type recordCopy func(*bucketWriter) error
 
 // exportRule is a kind's part in a BucketExport. Each function may be nil.
 type exportRule struct {
@@ -271,6 +266,8 @@ var (
 	deletedByOtherKinds     = &deletionRule{}
 
 	restoredByVersion = &restoreRule{readsEarlierState: true, hasVersions: true}
+	// restoredByFirstStep records are those that BucketRestore.restoreBucket writes.
+	restoredByFirstStep = &restoreRule{readsEarlierState: true}
 	// readByRestore records are needed to restore the versions, or to resume a restore.
 	readByRestore = &restoreRule{readsEarlierState: true}
 	notRestored   = &restoreRule{}

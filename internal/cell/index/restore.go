@@ -21,10 +21,13 @@ type BucketRestore struct {
 	RestoreOrder
 	// MajorityTime is that of the attempt's start. With the zero value, no retention has ended.
 	MajorityTime MajorityTime
+	// RestoresSettings makes the first step replace the whole configuration.
+	RestoresSettings bool
 
 	// earlier ascends, and covers the partition of the order without a gap.
 	earlier []*earlierPartition
-	copies  []recordCopy
+	// earlierConfiguration is set only in the first partition, which restores the state of the bucket and publishes it.
+	earlierConfiguration *cellindexv1.BucketConfiguration
 }
 
 // earlierPartition is one partition of the earlier state, whose boundaries can differ from the present ones.
@@ -92,7 +95,7 @@ func (r *BucketRestore) GetMissingSpan() (_ routing.Span, isMissing bool) {
 
 // AddEarlierPartition adds the partition that had the start of GetMissingSpan in the state of reader.
 // It reports whether the bucket existed there.
-func (r *BucketRestore) AddEarlierPartition(reader kv.Reader, partition routing.Span) (exists bool, _ error) {
+func (r *BucketRestore) AddEarlierPartition(reader kv.Reader, partition routing.Span) (exists bool, err error) {
 	missing, _ := r.GetMissingSpan()
 	earlier := &earlierPartition{}
 	earlier.restored, _ = missing.Intersect(partition)
@@ -104,21 +107,10 @@ func (r *BucketRestore) AddEarlierPartition(reader kv.Reader, partition routing.
 			"partition %v was being repaired after a recovery at that time; restore another time", partition)
 	}
 	r.earlier = append(r.earlier, earlier)
-	if earlier.restored.StartKey != "" {
-		// The first partition restores the state of the bucket, and publishes it.
-		r.copies = append(r.copies, earlier.raiseIdentifiers)
-		return earlier.exists, nil
+	if earlier.restored.StartKey == "" {
+		r.earlierConfiguration, err = earlier.readConfiguration()
 	}
-	for _, kind := range recordKinds {
-		if prepareCopy := kind.onRestore.prepareCopy; prepareCopy != nil {
-			copyRecords, err := prepareCopy(&earlier.bucketReader)
-			if err != nil {
-				return false, err
-			}
-			r.copies = append(r.copies, copyRecords)
-		}
-	}
-	return earlier.exists, nil
+	return earlier.exists, err
 }
 
 // GetBucketName returns the names in the earlier state.
@@ -277,6 +269,8 @@ func (p *earlierPartition) visitRemoval(key string, encoded []byte, visit func(V
 type RestoreStep struct {
 	Changes []VersionRestore
 	Result  *cellindexv1.BucketRestorePlan
+	// Settings may be nil. The first step lists in it what it has done to the settings.
+	Settings *cellindexv1.BucketRestorePlan
 }
 
 // HasInsertion reports whether the step adds data.
@@ -301,12 +295,16 @@ func (e *Evaluator) ApplyRestore(
 	}
 	scope.Clocks = restore.MajorityTime
 	bucket.setScope(scope)
-	if err := bucket.recordRestoreStep(scope, restore.RestoreOrder, step.Result); err != nil {
+	isFirstStep, err := bucket.recordRestoreStep(scope, restore.RestoreOrder, step.Result)
+	if err != nil {
 		return err
 	}
 	*e.rewrites.getCounter(scope.Key)++
-	for _, copyRecords := range restore.copies {
-		if err := copyRecords(bucket); err != nil {
+	for _, earlier := range restore.earlier {
+		earlier.raiseIdentifiers(bucket)
+	}
+	if restore.StartKey == "" && (isFirstStep || !bucket.exists) {
+		if err := restore.restoreBucket(bucket, cmp.Or(step.Settings, &cellindexv1.BucketRestorePlan{})); err != nil {
 			return err
 		}
 	}
@@ -345,25 +343,12 @@ func (e *Evaluator) FinishRestore(
 		return cmp.Or[error](err, errRestoreNotRunning)
 	}
 	bucket.setScope(scope)
-	return bucket.recordRestoreStep(scope, order, result)
-}
-
-// prepareBucketRecordCopy keeps the generation, because bucket IDs never decrease.
-func prepareBucketRecordCopy(earlier *bucketReader) (recordCopy, error) {
-	return func(b *bucketWriter) error {
-		if !b.exists {
-			b.markExisting()
-			b.recordStateChange()
-		}
-		b.account, b.name, b.creationTimeMs = earlier.account, earlier.name, earlier.creationTimeMs
-		b.generation = max(b.generation, earlier.generation)
-		return earlier.raiseIdentifiers(b)
-	}, nil
+	_, err = bucket.recordRestoreStep(scope, order, result)
+	return err
 }
 
 // raiseIdentifiers keeps restored from allocating the ID of a version of b.
-func (b *bucketReader) raiseIdentifiers(restored *bucketWriter) error {
+func (b *bucketReader) raiseIdentifiers(restored *bucketWriter) {
 	restored.lastSequence, restored.modified = max(restored.lastSequence, b.lastSequence), true
 	restored.identifierOffset = max(restored.identifierOffset, b.identifierOffset)
-	return nil
 }

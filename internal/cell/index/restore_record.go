@@ -281,24 +281,26 @@ func (o RestoreOrder) AdmitAttempt(reader kv.Reader, arrivalTime, checkTime time
 }
 
 // recordRestoreStep rejects a step of order, or stores that it has happened. Only the last step has a result.
-func (b *bucketWriter) recordRestoreStep(scope Scope, order RestoreOrder, result *cellindexv1.BucketRestorePlan) error {
+func (b *bucketWriter) recordRestoreStep(
+	scope Scope, order RestoreOrder, result *cellindexv1.BucketRestorePlan,
+) (isFirstStep bool, _ error) {
 	record, err := order.ReadRecord(b.reader)
 	switch {
 	case err != nil:
-		return err
+		return false, err
 	case record.Result != nil:
-		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "another attempt has finished the restore")
+		return false, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "another attempt has finished the restore")
 	case record.id == 0 && b.start != "":
-		return errRestoreNotRunning
+		return false, errRestoreNotRunning
 	}
-	isFirstStep := record.StartTime.IsZero()
+	isFirstStep = record.StartTime.IsZero()
 	if isFirstStep {
 		record = RestoreRecord{id: order.ID, targetTime: order.TargetTime, StartTime: scope.WallTime}
 	}
 	record.lastStepTime, record.Result = scope.Time, result
 	b.set(restoreRecordLayout.encodePartitionKey(b.getStart()), record.encode(b.valueBuffer))
 	if b.start != "" {
-		return nil
+		return isFirstStep, nil
 	}
 	if result == nil {
 		b.writer.Set(restoreHoldLayout.encodeKey(b.routingKey), nil)
@@ -308,7 +310,7 @@ func (b *bucketWriter) recordRestoreStep(scope Scope, order RestoreOrder, result
 	if isFirstStep || result != nil {
 		b.recordStateChange()
 	}
-	return nil
+	return isFirstStep, nil
 }
 
 // checkNothingDeliveredSince rejects an earlier state that can reference a freed location. It depends on

@@ -82,7 +82,16 @@ func (f *fixture) applyChanges(restore *BucketRestore, changes []VersionRestore,
 
 // restoreFrom returns the changes that it has applied.
 func (f *fixture) restoreFrom(earlier *fixture) []VersionRestore {
+	return f.runRestore(f.newRestore(earlier))
+}
+
+func (f *fixture) restoreWithSettings(earlier *fixture) {
 	restore := f.newRestore(earlier)
+	restore.RestoresSettings = true
+	f.runRestore(restore)
+}
+
+func (f *fixture) runRestore(restore *BucketRestore) []VersionRestore {
 	changes, err := f.listChanges(restore)
 	require.NoError(f.t, err)
 	f.applyChanges(restore, changes, func() bool { return true })
@@ -93,8 +102,10 @@ func (f *fixture) restoreFrom(earlier *fixture) []VersionRestore {
 // restoreWithInterruption applies some changes, and then resumes the restore or starts another.
 func (f *fixture) restoreWithInterruption(t *rapid.T, earlier *fixture) {
 	restore := f.newRestore(earlier)
+	restore.RestoresSettings = true
 	changes, err := f.listChanges(restore)
 	require.NoError(t, err)
+	require.NoError(t, f.applyRestoreStep(restore, RestoreStep{}))
 	f.applyChanges(restore, changes, func() bool { return rapid.Bool().Draw(t, "is applied") })
 	if rapid.Bool().Draw(t, "is resumed") {
 		f.applyChanges(restore, changes, func() bool { return true })

@@ -63,7 +63,7 @@ func (s *Service) RestoreBucket(
 	}
 	order.Time, order.DryRun, order.RestoreId = request.Time, request.DryRun, request.RestoreId
 	order.AcceptUnverifiedLocations = request.AcceptUnverifiedLocations
-	order.AcceptFreedLocations = request.AcceptFreedLocations
+	order.AcceptFreedLocations, order.RestoreSettings = request.AcceptFreedLocations, request.RestoreSettings
 	restore := &bucketRestore{Service: s, order: order, wasInterrupted: request.Interrupted && !request.DryRun}
 	plan, err := restore.callPartition(ctx, "")
 	if err != nil || plan.NextPartitionKey == "" {

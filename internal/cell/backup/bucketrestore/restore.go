@@ -215,7 +215,8 @@ func (a restoreAttempt) restoreFrom(
 	ctx context.Context, region *backup.Region,
 	apply func(isOwnState bool, restore *index.BucketRestore) (*restorePlan, error),
 ) (*restorePlan, error) {
-	restore, isOwnState := &index.BucketRestore{RestoreOrder: a.order}, true
+	restore := &index.BucketRestore{RestoreOrder: a.order, RestoresSettings: a.request.RestoreSettings}
+	isOwnState := true
 	for missing, isMissing := restore.GetMissingSpan(); isMissing; missing, isMissing = restore.GetMissingSpan() {
 		earlier, err := a.readBucket(ctx, region, missing, a.order.TargetTime)
 		if err != nil {
