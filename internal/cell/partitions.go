@@ -164,7 +164,9 @@ func (p *Partitions) Merge(ctx context.Context, boundary routing.Position) error
 		if err != nil {
 			return err
 		}
-		if err := e.evaluator.MergePartitions(transaction, scope, boundary.ObjectKey); err != nil {
+		lower, upper := e.state.FindOwned(scope.Span.Start()), e.state.FindOwned(boundary)
+		resumeTimes := [2]time.Duration{lower.ResumeTime, upper.ResumeTime}
+		if err := e.evaluator.MergePartitions(transaction, scope, boundary.ObjectKey, resumeTimes); err != nil {
 			return err
 		}
 		return e.setState(transaction, next)

@@ -8,46 +8,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// bucketRecord is the state of one partition.
-//
-// Invariant: once written, the record of a first partition is never deleted and its names never
-// change. Deleting the bucket only clears exists. That keeps bucket IDs, version
-// IDs and garbage record IDs unique, lets ResolveLocation answer for a deleted
-// bucket, and lets nameCache work without invalidation.
-type bucketRecord struct {
-	account, name []byte
-	exists        bool
-	// These four are copies from the configuration.
-	versioning    cellindexv1.Bucket_Versioning
-	hasObjectLock bool
-	// defaultRetention is stored only with hasObjectLock.
-	defaultRetention retentionRule
-	// documentRevision is the result of getDocumentRevision. It is stored only if it is not 0.
-	documentRevision uint64
-	standbyFields
-	generation     uint64
-	creationTimeMs int64
-	lastSequence   sequence
-	usage          usage
-	// feed is stored only once it has been enabled.
-	feed feedState
-	// delivered is stored only once a record has been delivered.
-	delivered deliveredRange
-	// The remaining fields are 0 before protocol version 4, and are stored only if one is not.
-	// collectedTimeMs is the result of getCollectedTimeMs.
-	collectedTimeMs int64
-	// identifierOffset is added to Scope.MinIdentifier for each sequence.
-	identifierOffset uint64
-	// The remaining fields are stored only if rows is not legacyRows.
-	rows rowEncoding
-	// firstKeyedIDChunk is the first garbage chunk whose record IDs have the object key, or 0. It is set once,
-	// so the ID of a record never changes.
-	firstKeyedIDChunk sequence
-	// classCursor is the storage key at which the count per storage class continues, or empty after it.
-	classCursor string
-	partitionFields
-}
-
 // totals counts items and their total size.
 type totals struct {
 	count, bytes int64
@@ -109,9 +69,12 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 	if r.feed.hasBeenEnabled {
 		buffer = r.feed.encode(buffer)
 	}
+	if r.hasProtocolV6Fields() {
+		buffer = r.lastMerge.encode(buffer)
+	}
 	switch {
 	case r.hasBeenSplit:
-		return r.partitionFields.encode(r.encodeProtocolV5Fields(buffer))
+		return r.encodePartitionFields(r.encodeProtocolV5Fields(buffer))
 	case r.rows != legacyRows:
 		return r.encodeProtocolV5Fields(buffer)
 	case r.collectedTimeMs != 0 || r.identifierOffset != 0:
@@ -122,6 +85,8 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 		return buffer
 	}
 }
+
+func (r *bucketRecord) hasProtocolV6Fields() bool { return r.lastMerge.sequence != 0 }
 
 // These flags share a byte with the rowEncoding.
 const (
@@ -166,6 +131,7 @@ const (
 	documentsFlag  = 1 << 2
 	feedFlag       = 1 << 3
 	feedStateFlag  = 1 << 4
+	protocolV6Flag = 1 << 5
 	standbyFlag    = 1 << 7
 )
 
@@ -173,12 +139,12 @@ const (
 func (r *bucketRecord) encodeHeader(buffer []byte) []byte {
 	buffer = appendField(appendField(buffer, r.account), r.name)
 	flags := selectFlag(r.exists, existsFlag) | selectFlag(r.hasObjectLock, objectLockFlag)
-	hasStandbyFields := r.standbyFields != standbyFields{}
-	flags |= selectFlag(hasStandbyFields, standbyFlag)
+	hasStandbyFields := r.hasStandbyFields()
+	flags |= selectFlag(hasStandbyFields, standbyFlag) | selectFlag(r.hasProtocolV6Fields(), protocolV6Flag)
 	flags |= selectFlag(r.feed.isEnabled, feedFlag) | selectFlag(r.feed.hasBeenEnabled, feedStateFlag)
 	buffer = append(buffer, flags|selectFlag(r.documentRevision != 0, documentsFlag), byte(r.versioning))
 	if hasStandbyFields {
-		buffer = r.standbyFields.encode(buffer)
+		buffer = r.encodeStandbyFields(buffer)
 	}
 	if r.hasObjectLock {
 		buffer = r.defaultRetention.encode(buffer)
@@ -191,52 +157,57 @@ func (r *bucketRecord) encodeHeader(buffer []byte) []byte {
 
 // decode overwrites r. The names alias encoded.
 func (r *bucketRecord) decode(encoded []byte) error {
+	*r = bucketRecord{}
 	d := decoder{remaining: encoded}
-	r.readHeader(&d)
+	flags := r.readHeader(&d)
 	r.lastSequence, r.usage = d.readSequence(), d.readUsage()
 	if r.feed.hasBeenEnabled {
 		r.feed.readPositions(&d)
 	}
-	r.delivered, r.collectedTimeMs, r.identifierOffset = deliveredRange{}, 0, 0
+	if flags&protocolV6Flag != 0 {
+		r.lastMerge = d.readMergeRecord()
+	}
 	if d.hasMore() {
 		r.delivered = d.readDeliveredRange()
 	}
 	if d.hasMore() {
 		r.collectedTimeMs, r.identifierOffset = d.readInteger(), d.readUnsigned()
 	}
-	if r.rows, r.firstKeyedIDChunk, r.classCursor = legacyRows, 0, ""; d.hasMore() {
+	if d.hasMore() {
 		r.readProtocolV5Fields(&d)
 	}
-	if r.partitionFields = (partitionFields{}); d.hasMore() {
-		r.partitionFields = d.readPartitionFields()
+	if d.hasMore() {
+		r.readPartitionFields(&d)
 	}
 	return d.finish("bucket record", encoded)
 }
 
 // decodeHeader is like decode, but skips the fields from lastSequence on, which no listing returns.
 func (r *bucketRecord) decodeHeader(encoded []byte) error {
+	*r = bucketRecord{}
 	d := decoder{remaining: encoded}
 	r.readHeader(&d)
 	d.readRemainder()
 	return d.finish("bucket record", encoded)
 }
 
-func (r *bucketRecord) readHeader(d *decoder) {
+func (r *bucketRecord) readHeader(d *decoder) (flags byte) {
 	r.account, r.name = d.readField(), d.readField()
-	flags := d.readByte()
+	flags = d.readByte()
 	r.exists, r.hasObjectLock = flags&existsFlag != 0, flags&objectLockFlag != 0
 	r.feed = feedState{isEnabled: flags&feedFlag != 0, hasBeenEnabled: flags&feedStateFlag != 0}
-	r.versioning, r.documentRevision = cellindexv1.Bucket_Versioning(d.readByte()), 0
-	if r.standbyFields = (standbyFields{}); flags&standbyFlag != 0 {
-		r.standbyFields = d.readStandbyFields()
+	r.versioning = cellindexv1.Bucket_Versioning(d.readByte())
+	if flags&standbyFlag != 0 {
+		r.readStandbyFields(d)
 	}
-	if r.defaultRetention = (retentionRule{}); r.hasObjectLock {
+	if r.hasObjectLock {
 		r.defaultRetention = d.readRetentionRule()
 	}
 	if flags&documentsFlag != 0 {
 		r.documentRevision = d.readUnsigned()
 	}
 	r.generation, r.creationTimeMs = d.readUnsigned(), d.readInteger()
+	return flags
 }
 
 // isStored reports whether the routing key has been bound to a name.

@@ -39,6 +39,11 @@ func (b *bucketReader) isUnconfirmed(historyID uint64) bool {
 	return b.isPartial() && (b.lacksState || b.confirmedHistoryID != historyID)
 }
 
+// requireExchange makes the partition refuse writes until the others have its state.
+func (b *bucketWriter) requireExchange(historyID uint64) {
+	b.confirmedHistoryID, b.modified = ^historyID, true
+}
+
 // checkAcceptsWrites refuses a write that a later attempt can perform.
 func (b *bucketReader) checkAcceptsWrites(historyID uint64) error {
 	switch {
@@ -194,21 +199,28 @@ func (b *bucketWriter) adoptState(received *peerpb.BucketState) error {
 		}
 		b.flushReleases()
 	}
-	return b.writeState(received)
+	return b.writeAmendedState(received)
+}
+
+// writeAmendedState does not create a bucket that an import is filling.
+func (b *bucketWriter) writeAmendedState(received *peerpb.BucketState) error {
+	required := b.getRowRequirements()
+	required.needsBucket = required.needsBucket && !IsImporting(received)
+	if err := b.writeState(received); err != nil {
+		return err
+	}
+	return b.amendState(required)
 }
 
 // joinLaterGeneration adds the versions of a deleted bucket to the one that has its name now. That bucket keeps its
 // ID, uploads and settings, which the partition's own state would replace in all other partitions.
 func (b *bucketWriter) joinLaterGeneration(received *peerpb.BucketState, needsObjectLock bool) error {
-	if err := b.writeState(received); err != nil {
+	if err := b.writeAmendedState(received); err != nil {
 		return err
 	}
 	b.isClosed = false
 	b.recordStateChange()
-	if !needsObjectLock {
-		return nil
-	}
-	return b.enableObjectLock(nil)
+	return b.amendState(rowRequirements{needsObjectLock: needsObjectLock})
 }
 
 func (b *bucketWriter) writeState(received *peerpb.BucketState) error {
@@ -218,7 +230,7 @@ func (b *bucketWriter) writeState(received *peerpb.BucketState) error {
 	b.account, b.name, b.exists = []byte(received.Account), []byte(received.Name), received.Exists
 	b.generation, b.creationTimeMs, b.isClosed = received.Generation, received.CreationTimeMs, received.IsClosed
 	b.stateRevision, b.isUnpublished, b.modified = sequence(received.Revision), b.start == "" && b.end != "", true
-	b.setDemotionCount(received.DemotionCount)
+	b.adoptDemotionCount(received)
 	configuration := cmp.Or(received.Configuration.CloneVT(), &cellindexv1.BucketConfiguration{})
 	return errors.Join(b.adoptRestore(received), b.adoptConfiguration(configuration))
 }
@@ -226,9 +238,6 @@ func (b *bucketWriter) writeState(received *peerpb.BucketState) error {
 func (b *bucketWriter) adoptConfiguration(next *cellindexv1.BucketConfiguration) error {
 	if !b.exists {
 		return nil
-	}
-	if next.Versioning == cellindexv1.Bucket_UNVERSIONED && b.hasHistory() {
-		next.Versioning = cellindexv1.Bucket_SUSPENDED // The history is from before a recovery.
 	}
 	b.setChangeFeed(next.ChangeFeedEnabled)
 	return b.writeConfiguration(next)

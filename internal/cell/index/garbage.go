@@ -247,7 +247,7 @@ func (b *bucketWriter) discardLocation(key string, location []byte, size int64) 
 
 func (b *bucketWriter) discardParts(key string, upload sequence, parts totals) {
 	if parts.count > 0 {
-		b.addGarbage(key, garbageItem{generation: b.getUploadGeneration(upload), records: parts, upload: upload})
+		b.addGarbage(key, garbageItem{generation: b.getUploadGeneration(key, upload), records: parts, upload: upload})
 	}
 }
 

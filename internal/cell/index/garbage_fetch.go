@@ -159,7 +159,7 @@ func (f *garbageFetch) scanChunks(chunks kv.Iterator) error {
 		if routingKey == f.start.routingKey && number == f.start.chunk {
 			first = f.start
 		}
-		switch isDue, err := f.isChunkDue(routingKey, chunks.Value()); {
+		switch isDue, err := f.isChunkDue(routingKey, number, chunks.Value()); {
 		case err != nil:
 			return err
 		case isDue:
@@ -178,19 +178,24 @@ func (f *garbageFetch) scanChunks(chunks kv.Iterator) error {
 }
 
 // isChunkDue decodes only the header. It loads bucket, and reads the import and restore records, once per bucket.
-func (f *garbageFetch) isChunkDue(routingKey routing.Key, encoded []byte) (bool, error) {
+func (f *garbageFetch) isChunkDue(routingKey routing.Key, number sequence, encoded []byte) (bool, error) {
 	var chunk garbageChunk
 	chunk.readHeader(&decoder{remaining: encoded})
-	if chunk.spanTime > f.dueTime {
+	isFromFuture := chunk.spanTime > f.dueTime+f.scope.GarbageGracePeriod // Only a merge causes that.
+	if chunk.spanTime > f.dueTime && !isFromFuture {
 		return false, nil
 	}
 	if f.bucket.reader != nil && f.bucket.routingKey == routingKey {
-		return true, nil // Otherwise the scan would have left the bucket.
+		// If the bucket withheld its garbage, the scan would have left it.
+		return f.bucket.getChunkTime(number, chunk.spanTime) <= f.dueTime, nil
 	}
 	partition := f.owned.ClipToBucket(routingKey)
 	err := f.bucket.loadRecord(f.view, partition.Start())
 	if err != nil || f.bucket.checkBounds(partition) != nil || f.bucket.transfer != nil || f.bucket.withholdsGarbage {
 		return false, err
+	}
+	if f.bucket.getChunkTime(number, chunk.spanTime) > f.dueTime {
+		return false, nil
 	}
 	if f.bucket.hasLostDemotion(f.scope.findDemotionCheck(&f.bucket)) {
 		return false, nil

@@ -89,16 +89,16 @@ func (s *Scope) findDemotionCheck(b *bucketReader) (check demotionCheck) {
 	return check
 }
 
-func (f *standbyFields) isRoleUnconfirmed(check demotionCheck) bool {
-	return f.promotionTime < check.minPromotionTime
+func (r *bucketRecord) isRoleUnconfirmed(check demotionCheck) bool {
+	return r.promotionTime < check.minPromotionTime
 }
 
-func (f *standbyFields) isUnconfirmedOwner(check demotionCheck) bool {
-	return f.isRoleUnconfirmed(check) && !f.isStandby()
+func (r *bucketRecord) isUnconfirmedOwner(check demotionCheck) bool {
+	return r.isRoleUnconfirmed(check) && !r.isStandby()
 }
 
-func (f *standbyFields) hasLostDemotion(check demotionCheck) bool {
-	return f.demotionCount < check.minDemotionCount || f.standbyWriterID == lostWriterID || f.isUnconfirmedOwner(check)
+func (r *bucketRecord) hasLostDemotion(check demotionCheck) bool {
+	return r.demotionCount < check.minDemotionCount || r.standbyWriterID == lostWriterID || r.isUnconfirmedOwner(check)
 }
 
 // newLostStandby returns the role of a bucket for which hasLostDemotion is true.

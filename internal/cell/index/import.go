@@ -187,7 +187,7 @@ func (i *BucketImport) addVersion(
 	}
 	if imported.Key == i.stored.cursorKey {
 		earlier := bucketReader{
-			bucketRecord: bucketRecord{usage: i.stored.usage},
+			bucketRecord: bucketRecord{combinedFields: combinedFields{usage: i.stored.usage}},
 			reader:       view,
 			routingKey:   i.partition.First,
 		}

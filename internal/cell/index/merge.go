@@ -3,14 +3,17 @@ package index
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 // MergePartitions removes boundary, in the log entry that joins two spans. scope has the joined span. Its elapsed
 // time must not exceed that of either part, because the stored times of garbage and completions stay unchanged.
-// Errors are as for BeginSplit.
-func (e *Evaluator) MergePartitions(transaction kv.Transaction, scope Scope, boundary string) error {
+// resumeTimes has the Scope.ResumeTime of the lower and the upper part. Errors are as for BeginSplit.
+func (e *Evaluator) MergePartitions(
+	transaction kv.Transaction, scope Scope, boundary string, resumeTimes [2]time.Duration,
+) error {
 	lowerSpan, upperSpan := scope.getPartition(), scope.getPartition()
 	if boundary == lowerSpan.StartKey || !isInKeyRange(boundary, lowerSpan.StartKey, lowerSpan.EndKey) {
 		return newInvalidArgument("boundary is %s, expected a key inside span %v", quoteValue(boundary), lowerSpan)
@@ -27,7 +30,7 @@ func (e *Evaluator) MergePartitions(transaction kv.Transaction, scope Scope, bou
 	if err := cmp.Or(lower.checkIsMergeable(), upper.checkIsMergeable()); err != nil {
 		return err
 	}
-	if lower.stateRevision != upper.stateRevision || lower.isUnpublished || lower.isClosed {
+	if !lower.isMergeableWith(upper.sharedFields) || lower.isUnpublished || lower.isClosed {
 		return newUnavailable("a change of bucket %q has not yet reached all its partitions", lower.name)
 	}
 	for _, side := range [...]*bucketWriter{lower, upper} {
@@ -44,7 +47,9 @@ func (e *Evaluator) MergePartitions(transaction kv.Transaction, scope Scope, bou
 	if err := lower.feed.addUpper(&upper.feed, boundary); err != nil {
 		return err
 	}
-	lower.addRecord(&upper.bucketRecord)
+	if err := lower.addRecord(&upper.bucketReader, scope, resumeTimes); err != nil {
+		return err
+	}
 	hasUpperStream := upper.usage.garbage.count > 0 || upper.feed.size > 0
 	upper.deleteRecord()
 	e.invalidateCaches(scope)
@@ -66,16 +71,24 @@ func (b *bucketReader) checkIsMergeable() error {
 }
 
 // addRecord extends the partition by the following one.
-func (b *bucketWriter) addRecord(upper *bucketRecord) {
-	b.usage.add(&upper.usage)
+func (b *bucketWriter) addRecord(upper *bucketReader, scope Scope, resumeTimes [2]time.Duration) error {
+	ranges := append(b.listMergedRanges(b.getPartition(), resumeTimes[0]),
+		upper.listMergedRanges(upper.getPartition(), resumeTimes[1])...)
+	b.addCombinedFields(&upper.bucketRecord)
 	b.end, b.modified = upper.end, true
-	b.hasLostAllRows = b.hasLostAllRows || upper.hasLostAllRows
-	b.lastSequence = max(b.lastSequence, upper.lastSequence)
 	b.lastDisownedChunk = max(b.lastDisownedChunk, upper.lastDisownedChunk)
-	b.promotionTime = max(b.promotionTime, upper.promotionTime)
-	b.identifierOffset = max(b.identifierOffset, upper.identifierOffset)
-	b.collectedTimeMs = max(b.getCollectedTimeMs(), upper.getCollectedTimeMs())
 	b.delivered.addRange(upper.delivered)
+	if scope.SupportsProtocol(mergeRecordProtocolVersion) {
+		b.lastMerge = mergeRecord{sequence: b.lastSequence, elapsedTime: b.spanTime, resumeTime: scope.ResumeTime}
+		b.lastMerge.setRanges(ranges)
+		b.allocateSequence() // The next demotion then exceeds lastMerge.sequence.
+	}
+	revision := b.stateRevision
+	err := b.amendState(rowRequirements{needsVersioning: upper.isVersioned()})
+	if b.stateRevision != revision {
+		b.requireExchange(scope.HistoryID)
+	}
+	return err
 }
 
 // deleteRecord deletes the rows that describe a partition other than the first, except for its stream.

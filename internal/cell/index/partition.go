@@ -15,29 +15,6 @@ import (
 // exactly the rows in those bounds. A split or merge changes both in one log entry. If a recovery changes only
 // the ownership, the partition is unavailable until ApplyRepair.
 
-// partitionFields are the fields of a bucketRecord that are stored once its bucket has begun its first split.
-type partitionFields struct {
-	// hasBeenSplit is never cleared.
-	hasBeenSplit bool
-	// end is the start of the next partition, or empty.
-	end string
-	// stateRevision is that of the peerpb.BucketState.
-	stateRevision sequence
-	// isUnpublished means that this is the first partition, and that others may lack stateRevision.
-	isUnpublished bool
-	// isClosed means that the partition is empty, and refuses writes until a DeleteBucket has been decided.
-	isClosed bool
-	// lacksState means that a repair has created the record, which has no peerpb.BucketState yet.
-	lacksState bool
-	// hasLostAllRows means that a repair has found neither a record nor a row for some of the partition's keys,
-	// as after "cell recreate". It is never cleared.
-	hasLostAllRows bool
-	// confirmedHistoryID is the Scope.HistoryID in which stateRevision was last known to be the latest.
-	confirmedHistoryID uint64
-	// transfer is nil unless garbage is moving between two streams.
-	transfer *garbageTransfer
-}
-
 const (
 	unpublishedFlag = 1 << iota
 	closedFlag
@@ -45,28 +22,25 @@ const (
 	lostAllRowsFlag
 )
 
-func (f *partitionFields) encode(buffer []byte) []byte {
-	buffer = append(buffer, selectFlag(f.isUnpublished, unpublishedFlag)|selectFlag(f.isClosed, closedFlag)|
-		selectFlag(f.lacksState, lacksStateFlag)|selectFlag(f.hasLostAllRows, lostAllRowsFlag))
-	buffer = appendInteger(appendInteger(appendField(buffer, f.end), f.stateRevision), f.confirmedHistoryID)
-	if f.transfer == nil {
+// encodePartitionFields appends the fields that are stored once the bucket has begun its first split.
+func (r *bucketRecord) encodePartitionFields(buffer []byte) []byte {
+	buffer = append(buffer, selectFlag(r.isUnpublished, unpublishedFlag)|selectFlag(r.isClosed, closedFlag)|
+		selectFlag(r.lacksState, lacksStateFlag)|selectFlag(r.hasLostAllRows, lostAllRowsFlag))
+	buffer = appendInteger(appendInteger(appendField(buffer, r.end), r.stateRevision), r.confirmedHistoryID)
+	if r.transfer == nil {
 		return buffer
 	}
-	return f.transfer.encode(buffer)
+	return r.transfer.encode(buffer)
 }
 
-func (d *decoder) readPartitionFields() partitionFields {
+func (r *bucketRecord) readPartitionFields(d *decoder) {
 	flags := d.readByte()
-	fields := partitionFields{
-		hasBeenSplit:  true,
-		isUnpublished: flags&unpublishedFlag != 0, isClosed: flags&closedFlag != 0,
-		lacksState: flags&lacksStateFlag != 0, hasLostAllRows: flags&lostAllRowsFlag != 0,
-		end: d.readString(), stateRevision: d.readSequence(), confirmedHistoryID: d.readUnsigned(),
-	}
+	r.hasBeenSplit, r.isUnpublished, r.isClosed = true, flags&unpublishedFlag != 0, flags&closedFlag != 0
+	r.lacksState, r.hasLostAllRows = flags&lacksStateFlag != 0, flags&lostAllRowsFlag != 0
+	r.end, r.stateRevision, r.confirmedHistoryID = d.readString(), d.readSequence(), d.readUnsigned()
 	if d.hasMore() {
-		fields.transfer = d.readGarbageTransfer()
+		r.transfer = d.readGarbageTransfer()
 	}
-	return fields
 }
 
 // getPartition returns the owned part of the request's bucket.

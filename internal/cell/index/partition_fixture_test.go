@@ -350,7 +350,9 @@ func (f *splitFixture) tryMerge(boundary string) error {
 	f.moveSpan(upper, merged.cell)
 	merged.Span = routing.NewSpan(merged.Start(), upper.End())
 	merged.skippedTime = max(merged.skippedTime, upper.skippedTime)
-	err := merged.cell.evaluator.MergePartitions(merged.cell.store, f.newScope(&merged, testBucketKey), boundary)
+	scope := f.newScope(&merged, testBucketKey)
+	resumeTimes := [2]time.Duration{scope.ResumeTime, scope.ResumeTime}
+	err := merged.cell.evaluator.MergePartitions(merged.cell.store, scope, boundary, resumeTimes)
 	if err == nil {
 		f.spans = slices.Replace(f.spans, upperIndex-1, upperIndex+1, &merged)
 	}

@@ -9,6 +9,8 @@ import (
 type Repair struct {
 	partition routing.Span
 	counted   usage
+	// required is set only if the partition has no record.
+	required rowRequirements
 }
 
 // PlanRepair counts the rows of a partition that NeedsRepair. No call changes them until ApplyRepair.
@@ -19,7 +21,11 @@ func PlanRepair(view kv.Reader, partition routing.Span, pause PauseFunc) (*Repai
 	}
 	bucket.dropForeignStream(partition)
 	counted, err := bucket.countUsage(partition, pause)
-	return &Repair{partition, counted}, err
+	repair := &Repair{partition: partition, counted: counted}
+	if err == nil && !bucket.isStored() {
+		repair.required, err = scanRowRequirements(view, partition, pause)
+	}
+	return repair, err
 }
 
 // dropForeignStream forgets a second stream outside partition, which belongs to the owner of its position.
@@ -40,7 +46,9 @@ func (e *Evaluator) ApplyRepair(transaction kv.Transaction, scope Scope, repair 
 	if !bucket.isStored() && partition.IsPartial() {
 		bucket.lacksState = true
 		bucket.hasLostAllRows = bucket.hasLostAllRows || repair.counted == usage{}
+		bucket.storeRowRequirements(repair.required)
 	}
+	bucket.lastMerge.encodedRanges = nil // They can lack some of the keys.
 	bucket.setScope(scope)
 	bucket.dropForeignStream(partition)
 	pruning := transferProgress{id: bucket.allocateSequence(), mode: pruningStream}

@@ -122,7 +122,7 @@ func (r *BucketRestore) GetBucketName() (account, bucket string) {
 func (r *BucketRestore) checkBucket(current *bucketReader) error {
 	err := cmp.Or(current.checkBounds(r.GetPartition()), current.checkNoIncompleteImport())
 	for _, earlier := range r.earlier {
-		err = cmp.Or(err, current.checkNothingDeliveredSince(&earlier.bucketRecord),
+		err = cmp.Or(err, current.checkNothingDeliveredSince(earlier),
 			current.checkOwnerSince(&earlier.bucketRecord))
 	}
 	return err
@@ -288,7 +288,9 @@ func (e *Evaluator) ApplyRestore(
 		return err
 	}
 	current := &bucket.bucketReader
-	err = cmp.Or(current.checkNoLostDemotion(scope.findDemotionCheck(current)),
+	restored := current.bucketRecord // A lost record has no demotion count.
+	restored.demotionCount = max(restored.demotionCount, restore.earlier[0].demotionCount)
+	err = cmp.Or(restored.checkNoLostDemotion(scope.findDemotionCheck(current)),
 		restore.checkBucket(current), restore.checkPublishedState(current))
 	if err != nil {
 		return err

@@ -315,8 +315,8 @@ func (b *bucketWriter) recordRestoreStep(
 
 // checkNothingDeliveredSince rejects an earlier state that can reference a freed location. It depends on
 // no clock or setting, so it also holds if a cell that once owned the bucket had a shorter restore window.
-func (b *bucketReader) checkNothingDeliveredSince(earlier *bucketRecord) error {
-	if b.delivered.last.chunk <= earlier.lastSequence {
+func (b *bucketReader) checkNothingDeliveredSince(earlier *earlierPartition) error {
+	if b.findRangeBounds(earlier.restored, 0).lastDeliveredChunk <= earlier.lastSequence {
 		return nil
 	}
 	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,

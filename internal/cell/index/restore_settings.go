@@ -93,6 +93,10 @@ func (r *BucketRestore) restoreBucket(b *bucketWriter, plan *cellindexv1.BucketR
 	if r.restoresChangeFeed(&b.bucketReader) {
 		b.setChangeFeed(true)
 	}
+	if earlier.demotionCount > b.demotionCount { // It is no change of role, which would confirm an owner.
+		b.demotionCount = earlier.demotionCount
+		b.recordStateChange()
+	}
 	b.account, b.name, b.creationTimeMs = earlier.account, earlier.name, earlier.creationTimeMs
 	b.generation, b.modified = max(b.generation, earlier.generation), true
 	return b.updateConfiguration(func(*cellindexv1.BucketConfiguration) *cellindexv1.BucketConfiguration {

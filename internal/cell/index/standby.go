@@ -30,74 +30,60 @@ const (
 	lostWriterID = math.MaxUint64
 )
 
-// standbyFields are part of the bucketRecord. A deleted bucket keeps them.
-type standbyFields struct {
-	// standbyWriterID is a copy from the configuration.
-	standbyWriterID uint64
-	// demotionCount counts how often the bucket name has become a standby. It is part of the peerpb.BucketState.
-	demotionCount uint64
-	// promotionTime is the span time of the last change of role that the partition has seen from
-	// roleProtocolVersion on, or 0. It and firstUploadRole are stored only if it is not 0.
-	promotionTime time.Duration
-	// firstUploadRole is the result of getFirstUploadRole.
-	firstUploadRole uint64
-	// withholdsGarbage is a copy from the configuration.
-	withholdsGarbage bool
-	// FetchGarbage drops the chunks up to lastDisownedChunk, also after a promotion.
-	lastDisownedChunk sequence
-}
-
-// These flags share a byte of the standbyFields.
+// These flags share a byte of the fields that encodeStandbyFields appends.
 const (
 	withholdsGarbageFlag = 1 << 0
 	promotionTimeFlag    = 1 << 1
 )
 
 // countRoleChanges returns the stored form of demotionCount, which includes the promotions.
-func (f *standbyFields) countRoleChanges() uint64 {
-	if f.isStandby() && f.demotionCount > 0 {
-		return 2*f.demotionCount - 1
+func (r *bucketRecord) countRoleChanges() uint64 {
+	if r.isStandby() && r.demotionCount > 0 {
+		return 2*r.demotionCount - 1
 	}
-	return 2 * f.demotionCount
+	return 2 * r.demotionCount
 }
 
-func (f *standbyFields) encode(buffer []byte) []byte {
-	buffer = appendInteger(appendInteger(buffer, f.standbyWriterID), f.countRoleChanges())
-	flags := selectFlag(f.withholdsGarbage, withholdsGarbageFlag) | selectFlag(f.promotionTime != 0, promotionTimeFlag)
-	if buffer = appendInteger(append(buffer, flags), f.lastDisownedChunk); f.promotionTime != 0 {
-		buffer = appendInteger(appendInteger(buffer, f.promotionTime), f.firstUploadRole)
+func (r *bucketRecord) hasStandbyFields() bool {
+	return r.isStandby() || r.demotionCount != 0 || r.promotionTime != 0 || r.lastDisownedChunk != 0
+}
+
+func (r *bucketRecord) encodeStandbyFields(buffer []byte) []byte {
+	buffer = appendInteger(appendInteger(buffer, r.standbyWriterID), r.countRoleChanges())
+	flags := selectFlag(r.withholdsGarbage, withholdsGarbageFlag) | selectFlag(r.promotionTime != 0, promotionTimeFlag)
+	if buffer = appendInteger(append(buffer, flags), r.lastDisownedChunk); r.promotionTime != 0 {
+		buffer = appendInteger(appendInteger(buffer, r.promotionTime), r.firstUploadRole)
 	}
 	return buffer
 }
 
-func (d *decoder) readStandbyFields() standbyFields {
-	f := standbyFields{standbyWriterID: d.readUnsigned(), demotionCount: (d.readUnsigned() + 1) / 2}
+func (r *bucketRecord) readStandbyFields(d *decoder) {
+	r.standbyWriterID, r.demotionCount = d.readUnsigned(), (d.readUnsigned()+1)/2
 	flags := d.readByte()
-	f.withholdsGarbage, f.lastDisownedChunk = flags&withholdsGarbageFlag != 0, d.readSequence()
+	r.withholdsGarbage, r.lastDisownedChunk = flags&withholdsGarbageFlag != 0, d.readSequence()
 	if flags&promotionTimeFlag != 0 {
-		f.promotionTime, f.firstUploadRole = time.Duration(d.readInteger()), d.readUnsigned()
+		r.promotionTime, r.firstUploadRole = time.Duration(d.readInteger()), d.readUnsigned()
 	}
-	return f
 }
 
 // getFirstUploadRole returns the demotion count under which the uploads that store none have begun.
-func (f *standbyFields) getFirstUploadRole() uint64 {
-	if f.promotionTime == 0 {
-		return f.countRoleChanges() / 2
+func (r *bucketRecord) getFirstUploadRole() uint64 {
+	if r.promotionTime == 0 {
+		return r.countRoleChanges() / 2
 	}
-	return f.firstUploadRole
+	return r.firstUploadRole
 }
 
 // addRoleChanges combines the fields of two merged partitions that record their changes of role.
-func (f *standbyFields) addRoleChanges(other *standbyFields) {
-	firstUploadRole := max(f.getFirstUploadRole(), other.getFirstUploadRole())
-	f.demotionCount = max(f.demotionCount, other.demotionCount)
-	if f.promotionTime = max(f.promotionTime, other.promotionTime); f.promotionTime != 0 {
-		f.firstUploadRole = firstUploadRole
+func (r *bucketRecord) addRoleChanges(other *bucketRecord) {
+	firstUploadRole := max(r.getFirstUploadRole(), other.getFirstUploadRole())
+	r.demotionCount = max(r.demotionCount, other.demotionCount)
+	if r.promotionTime = max(r.promotionTime, other.promotionTime); r.promotionTime != 0 {
+		r.firstUploadRole = firstUploadRole
 	}
 }
 
-func (f *standbyFields) isStandby() bool { return f.standbyWriterID != 0 }
+func (r *bucketRecord) isStandby() bool { return r.standbyWriterID != 0 }
 
 // copyStandby takes nil for an owner.
 func (r *bucketRecord) copyStandby(next *cellindexv1.BucketStandby) {
@@ -134,8 +120,8 @@ func (b *bucketWriter) dateRoleChange() {
 }
 
 // isDisowned reports whether another region can reference the location of item.
-func (f *standbyFields) isDisowned(chunk sequence, item *garbageItem) bool {
-	return item.generation == unownedGeneration || chunk <= f.lastDisownedChunk
+func (r *bucketRecord) isDisowned(chunk sequence, item *garbageItem) bool {
+	return item.generation == unownedGeneration || r.isSequenceDisowned(string(item.key), chunk)
 }
 
 // getReleaseGeneration returns the generation for the garbage item of a version.
@@ -148,8 +134,8 @@ func (r *bucketRecord) getReleaseGeneration() uint64 {
 
 // getUploadGeneration is getReleaseGeneration for the parts of an open upload. A recovery can have reopened one whose
 // version another region has, so it is disowned with the garbage of its time.
-func (r *bucketRecord) getUploadGeneration(upload sequence) uint64 {
-	if upload <= r.lastDisownedChunk {
+func (r *bucketRecord) getUploadGeneration(key string, upload sequence) uint64 {
+	if r.isSequenceDisowned(key, upload) {
 		return unownedGeneration
 	}
 	return r.generation
@@ -209,13 +195,14 @@ func (r *bucketRecord) checkOwnsLocations(id bucketID, writeDeadline time.Durati
 	return nil
 }
 
-// checkOwnerSince rejects the restore of a state whose locations another region can have freed.
+// checkOwnerSince rejects the restore of a state whose locations another region can have freed. Only a record that
+// a recovery has lost has a lower demotion count, and the evidence of that recovery then decides.
 func (r *bucketRecord) checkOwnerSince(earlier *bucketRecord) error {
-	if r.isStandby() || earlier.isStandby() || r.demotionCount != earlier.demotionCount {
+	if r.isStandby() || earlier.isStandby() || r.demotionCount > earlier.demotionCount {
 		return cellindexv1.Errorf(
 			cellindexv1.Error_PRECONDITION_FAILED,
 			"bucket %q has been a standby at or since that time, so another region can have freed its locations",
-			r.name,
+			earlier.name,
 		)
 	}
 	return nil

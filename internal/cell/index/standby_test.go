@@ -34,7 +34,7 @@ func TestStandbyRefusesEveryMutationWithoutItsWriterID(t *testing.T) {
 	exemptMethods := []string{
 		"PutBucketStandby", "CreateBucket", "DeleteBucket", "AbortMultipartUpload", "PutBucketChangeFeed",
 	}
-	standby := bucketRecord{standbyFields: standbyFields{standbyWriterID: testWriterID}}
+	standby := bucketRecord{sharedFields: sharedFields{standbyWriterID: testWriterID}}
 	for _, request := range listEmptyRequests(t) {
 		if findMethod(request).evaluate == nil {
 			continue

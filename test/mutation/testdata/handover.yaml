@@ -78,7 +78,7 @@ LostDemotionResolvesLocations:
 
 LostDemotionIsRestored:
   package: internal/cell/index
-  original: 'current.checkNoLostDemotion(scope.findDemotionCheck(current)),'
+  original: 'restored.checkNoLostDemotion(scope.findDemotionCheck(current)),'
   replacement: ''
   tests: TestBucketWithALostDemotionChangesAndFreesNothingUntilItHasARole
 
@@ -122,7 +122,7 @@ LaterPartitionHidesItsLostDemotion:
 
 ReopenedUploadFreesItsParts:
   package: internal/cell/index
-  original: 'if upload <= r.lastDisownedChunk {'
+  original: 'if r.isSequenceDisowned(key, upload) {'
   replacement: 'if false {'
   test_package: internal/testing/simulation
   tests: TestFormerSourceFreesNoPartOfAReopenedUpload

@@ -84,7 +84,7 @@ MergeShortensAGracePeriod:
 
 MergeReusesSequences:
   package: internal/cell/index
-  original: 'b.lastSequence = max(b.lastSequence, upper.lastSequence)'
+  original: 'r.lastSequence = max(r.lastSequence, other.lastSequence)'
   replacement: ''
   tests: TestMergeKeepsTheLaterSequenceAndCollectedTime
 
@@ -102,7 +102,7 @@ MergeRejectsUndeliveredLocations:
 
 MergeJoinsDifferentStates:
   package: internal/cell/index
-  original: 'lower.stateRevision != upper.stateRevision || lower.isUnpublished || lower.isClosed'
+  original: '!lower.isMergeableWith(upper.sharedFields) || lower.isUnpublished || lower.isClosed'
   replacement: 'lower.isUnpublished || lower.isClosed'
   tests: TestChangeOfConfigurationIsAcknowledgedOnceEveryPartitionHasIt
   test_package: internal/cell
@@ -206,7 +206,7 @@ LostPartitionFreesItsLocations:
 
 MergeForgetsALostPartition:
   package: internal/cell/index
-  original: 'b.hasLostAllRows = b.hasLostAllRows || upper.hasLostAllRows'
+  original: 'r.hasLostAllRows = r.hasLostAllRows || other.hasLostAllRows'
   replacement: ''
   tests: TestLostPartitionNeverCallsItsLocationsUnreferenced
 

@@ -12,7 +12,7 @@ LastRestoreIsForgotten:
 
 DeliveredGarbageIsIgnored:
   package: internal/cell/index
-  original: if b.delivered.last.chunk <= earlier.lastSequence {
+  original: if b.findRangeBounds(earlier.restored, 0).lastDeliveredChunk <= earlier.lastSequence {
   replacement: if b.delivered.firstChunk <= earlier.lastSequence {
   tests: TestRestoreIsRejectedOnceLaterGarbageIsDelivered
 

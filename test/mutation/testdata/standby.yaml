@@ -78,7 +78,7 @@ RecreatedBucketResolvesTheLabelsOfAStandby:
 
 RestoreCrossesACutover:
   package: internal/cell/index
-  original: '|| r.demotionCount != earlier.demotionCount {'
+  original: '|| r.demotionCount > earlier.demotionCount {'
   replacement: '{'
   tests: TestRestoreReachesNoTimeAtOrBeforeAStandby
 
@@ -146,7 +146,7 @@ FormerSourceStaysDemotedAsAFollower:
 
 DemotedBucketFreesItsEarlierGarbage:
   package: internal/cell/index
-  original: '|| chunk <= f.lastDisownedChunk'
+  original: '|| r.isSequenceDisowned(string(item.key), chunk)'
   replacement: ''
   tests: TestEarlierGarbageOfAStandbyIsDeliveredOnlyOnRequest
 

@@ -265,6 +265,15 @@ func (a restoreAttempt) checkLocations(record ownership.Record, spanTime time.Du
 	if current == nil {
 		return cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL, "%v no longer owns the bucket", a.Cell)
 	}
+	restored, _ := a.order.GetPartition().Intersect(record.Span)
+	var resumeTime time.Duration
+	err := a.Leader.Restorer.ReadPartition(a.order.GetStart(), func(view kv.Reader) (err error) {
+		resumeTime, err = index.ReadResumeTime(view, a.order.GetStart(), restored, current.ResumeTime)
+		return err
+	})
+	if err != nil || (resumeTime != current.ResumeTime && record.ResumeTime >= resumeTime) {
+		return err // Only keys that a merge has joined to these have been recovered since.
+	}
 	latest := *current
 	if !a.isUnfinished {
 		latest.LostReleases = current.AddRelease(a.Leader.GetReleasedTime())
