@@ -29,9 +29,11 @@ type GetRoutingMapRequest struct {
 	KnownRegionId string `protobuf:"bytes,2,opt,name=known_region_id,json=knownRegionId,proto3" json:"known_region_id,omitempty"`
 	// The caller's map has a node without a zone, as after a program that knows no zones has stored it.
 	// A node whose map has zones then returns it in full, also at known_version.
-	LacksZones    bool `protobuf:"varint,10,opt,name=lacks_zones,json=lacksZones,proto3" json:"lacks_zones,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksZones bool `protobuf:"varint,10,opt,name=lacks_zones,json=lacksZones,proto3" json:"lacks_zones,omitempty"`
+	// That of the caller's map. If the caller's certificate now has other accounts, the node returns its full map.
+	KnownVisibilityId uint64 `protobuf:"fixed64,11,opt,name=known_visibility_id,json=knownVisibilityId,proto3" json:"known_visibility_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetRoutingMapRequest) Reset() {
@@ -83,6 +85,13 @@ func (x *GetRoutingMapRequest) GetLacksZones() bool {
 		return x.LacksZones
 	}
 	return false
+}
+
+func (x *GetRoutingMapRequest) GetKnownVisibilityId() uint64 {
+	if x != nil {
+		return x.KnownVisibilityId
+	}
+	return 0
 }
 
 // RoutingMapUpdate has no map or delta if the sender has nothing newer than the receiver.
@@ -217,6 +226,8 @@ type RoutingMap struct {
 	Entries []*RoutingEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Opaque. The settings and operations that a recovered control cell resumes.
 	ControlBackup []byte `protobuf:"bytes,8,opt,name=control_backup,json=controlBackup,proto3" json:"control_backup,omitempty"`
+	// Not 0 if placeholders replace the boundaries of the accounts that the caller's certificate does not cover.
+	VisibilityId  uint64 `protobuf:"fixed64,9,opt,name=visibility_id,json=visibilityId,proto3" json:"visibility_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +316,13 @@ func (x *RoutingMap) GetControlBackup() []byte {
 		return x.ControlBackup
 	}
 	return nil
+}
+
+func (x *RoutingMap) GetVisibilityId() uint64 {
+	if x != nil {
+		return x.VisibilityId
+	}
+	return 0
 }
 
 type RoutingNode struct {
@@ -923,20 +941,21 @@ var File_api_cellindex_v1_routing_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/cellindex/v1/routing.proto\x12\fcellindex.v1\"\xa5\x01\n" +
+	"\x1eapi/cellindex/v1/routing.proto\x12\fcellindex.v1\"\xd5\x01\n" +
 	"\x14GetRoutingMapRequest\x12D\n" +
 	"\rknown_version\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\fknownVersion\x12&\n" +
 	"\x0fknown_region_id\x18\x02 \x01(\tR\rknownRegionId\x12\x1f\n" +
 	"\vlacks_zones\x18\n" +
 	" \x01(\bR\n" +
-	"lacksZones\"\x94\x01\n" +
+	"lacksZones\x12.\n" +
+	"\x13known_visibility_id\x18\v \x01(\x06R\x11knownVisibilityId\"\x94\x01\n" +
 	"\x10RoutingMapUpdate\x12,\n" +
 	"\x04full\x18\x01 \x01(\v2\x18.cellindex.v1.RoutingMapR\x04full\x125\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x1d.cellindex.v1.RoutingMapDeltaR\x06deltas\x12\x1b\n" +
 	"\tnode_name\x18\x03 \x01(\tR\bnodeName\"T\n" +
 	"\x11RoutingMapVersion\x12#\n" +
 	"\rcontrol_epoch\x18\x01 \x01(\x04R\fcontrolEpoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xee\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x93\x03\n" +
 	"\n" +
 	"RoutingMap\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x129\n" +
@@ -946,7 +965,8 @@ const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\v2\x19.cellindex.v1.RoutingNodeR\x05nodes\x12/\n" +
 	"\x05cells\x18\x06 \x03(\v2\x19.cellindex.v1.RoutingCellR\x05cells\x124\n" +
 	"\aentries\x18\a \x03(\v2\x1a.cellindex.v1.RoutingEntryR\aentries\x12%\n" +
-	"\x0econtrol_backup\x18\b \x01(\fR\rcontrolBackup\"c\n" +
+	"\x0econtrol_backup\x18\b \x01(\fR\rcontrolBackup\x12#\n" +
+	"\rvisibility_id\x18\t \x01(\x06R\fvisibilityId\"c\n" +
 	"\vRoutingNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +

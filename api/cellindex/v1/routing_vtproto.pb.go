@@ -5,6 +5,7 @@
 package cellindexv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -27,6 +28,7 @@ func (m *GetRoutingMapRequest) CloneVT() *GetRoutingMapRequest {
 	r.KnownVersion = m.KnownVersion.CloneVT()
 	r.KnownRegionId = m.KnownRegionId
 	r.LacksZones = m.LacksZones
+	r.KnownVisibilityId = m.KnownVisibilityId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -89,6 +91,7 @@ func (m *RoutingMap) CloneVT() *RoutingMap {
 	r.RegionId = m.RegionId
 	r.Version = m.Version.CloneVT()
 	r.ShardsPerAccount = m.ShardsPerAccount
+	r.VisibilityId = m.VisibilityId
 	if rhs := m.HashSeed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -378,6 +381,9 @@ func (this *GetRoutingMapRequest) EqualVT(that *GetRoutingMapRequest) bool {
 	if this.LacksZones != that.LacksZones {
 		return false
 	}
+	if this.KnownVisibilityId != that.KnownVisibilityId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -519,6 +525,9 @@ func (this *RoutingMap) EqualVT(that *RoutingMap) bool {
 		}
 	}
 	if string(this.ControlBackup) != string(that.ControlBackup) {
+		return false
+	}
+	if this.VisibilityId != that.VisibilityId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -891,6 +900,12 @@ func (m *GetRoutingMapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownVisibilityId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KnownVisibilityId))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.LacksZones {
 		i--
 		if m.LacksZones {
@@ -1055,6 +1070,12 @@ func (m *RoutingMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VisibilityId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VisibilityId))
+		i--
+		dAtA[i] = 0x49
 	}
 	if len(m.ControlBackup) > 0 {
 		i -= len(m.ControlBackup)
@@ -1706,6 +1727,9 @@ func (m *GetRoutingMapRequest) SizeVT() (n int) {
 	if m.LacksZones {
 		n += 2
 	}
+	if m.KnownVisibilityId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1792,6 +1816,9 @@ func (m *RoutingMap) SizeVT() (n int) {
 	l = len(m.ControlBackup)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.VisibilityId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2150,6 +2177,16 @@ func (m *GetRoutingMapRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksZones = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownVisibilityId", wireType)
+			}
+			m.KnownVisibilityId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownVisibilityId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2700,6 +2737,16 @@ func (m *RoutingMap) UnmarshalVT(dAtA []byte) error {
 				m.ControlBackup = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VisibilityId", wireType)
+			}
+			m.VisibilityId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VisibilityId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,6 +48,7 @@ func ParseMap(message *cellindexv1.RoutingMap) (*Map, error) {
 		Cells:         parseCells(message.Cells),
 		Routes:        routes,
 		ControlBackup: message.ControlBackup,
+		VisibilityID:  message.VisibilityId,
 	})
 }
 
@@ -62,6 +63,7 @@ func (m *Map) Proto() *cellindexv1.RoutingMap {
 		Cells:            encodeCells(m.Cells()),
 		Entries:          m.table.encodeEntries(),
 		ControlBackup:    m.controlBackup,
+		VisibilityId:     m.visibilityID,
 	}
 }
 

@@ -42,6 +42,7 @@ type Map struct {
 	table         table
 	prefixes      prefixIndex
 	controlBackup []byte
+	visibilityID  uint64
 }
 
 // MapConfig is the content of a new Map.
@@ -55,6 +56,7 @@ type MapConfig struct {
 	// Routes covers every key exactly once, in any order.
 	Routes        []Route
 	ControlBackup []byte
+	VisibilityID  uint64
 }
 
 // NewMap validates config and returns its Map.
@@ -69,6 +71,8 @@ func NewMap(config MapConfig) (*Map, error) {
 		nodes:    map[string]Node{},
 		cells:    map[CellID]Cell{},
 		table:    routes,
+
+		visibilityID: config.VisibilityID,
 	}
 	return empty.applyChange(config.Version, Change{
 		SetNodes:      config.Nodes,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
@@ -54,4 +55,14 @@ func computeMAC(move Move, encoded []byte) []byte {
 	mac := hmac.New(sha256.New, move.Secret[:])
 	mac.Write(encoded)
 	return mac.Sum(nil)
+}
+
+// ListProofSpans returns the spans that proof names, without verifying it.
+func ListProofSpans(proof []byte) (spans []*cellindexv1.Span) {
+	var message peerpb.Handoff
+	_ = message.UnmarshalVT(proof[min(len(proof), sha256.Size):]) // The caller only inspects a proof that a cell wrote.
+	for _, record := range message.Records {
+		spans = append(spans, record.GetSpan())
+	}
+	return spans
 }

@@ -29,6 +29,8 @@ type call struct {
 	voter callpb.VoterState
 	// proxyCandidate is the connection of a call that arrived directly, and shared its frame with few others.
 	proxyCandidate *connection
+	// visibility is nil if the client may see the object keys of every account.
+	visibility *routing.Visibility
 	// startTime is when the call left the admission queue.
 	startTime time.Time
 }
@@ -149,6 +151,9 @@ func (c *call) fail(failure *cellindexv1.Error) {
 // sendReply ends the call, which the caller must not use afterwards.
 func (c *call) sendReply(reply *callpb.Reply) {
 	reply.Id, reply.Cell = c.message.Id, c.message.Cell
+	if c.visibility != nil {
+		hideOtherAccounts(reply, *c.visibility)
+	}
 	var refusal, err error
 	switch {
 	case c.message.Request.IsMutation():

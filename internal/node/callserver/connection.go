@@ -20,6 +20,8 @@ type connection struct {
 	stream   *transport.Stream
 	caller   caller
 	randomID uint32
+	// visibility caches the result of getVisibility.
+	visibility *routing.Visibility
 	// zonePool is nil unless the client has named its zone.
 	zonePool atomic.Pointer[proxyPool]
 	// frameCallCount is the number of messages in the current Receive.
@@ -94,6 +96,7 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 		received.message.OverloadedAccount, received.message.Results = "", nil
 	}
 	executor, routingMap := c.server.getExecutor(cellID), c.server.config.Maps.Current()
+	received.visibility = c.getVisibility(routingMap)
 	if received.message.ForwardAddress != "" {
 		c.server.forwardToNode(received, routingMap, now)
 		return nil

@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/rpc/security"
 )
 
 const contentSecurityPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; " +
@@ -48,7 +49,8 @@ func NewHandler(snapshots *status.SnapshotCache) http.Handler {
 
 func servePage(response http.ResponseWriter, request *http.Request, snapshot status.Snapshot) {
 	var page bytes.Buffer
-	if err := pageTemplate.Execute(&page, newView(snapshot, request.URL.Query().Get("lookup"))); err != nil {
+	hidesKeys := !security.IdentifyConnection(request.TLS).SeesAllKeys()
+	if err := pageTemplate.Execute(&page, newView(snapshot, request.URL.Query().Get("lookup"), hidesKeys)); err != nil {
 		http.Error(response, err.Error(), http.StatusInternalServerError)
 		return
 	}

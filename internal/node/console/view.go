@@ -11,6 +11,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/rpc/security"
 )
 
 const (
@@ -95,7 +96,15 @@ func (l nameList) String() string {
 	return strings.Join(l, ", ")
 }
 
-func newView(snapshot status.Snapshot, lookup string) *view {
+func newView(snapshot status.Snapshot, lookup string, hidesKeys bool) *view {
+	busiestBuckets := listBusiestBuckets(snapshot)
+	if hidesKeys {
+		snapshot.Status = security.HideObjectKeys(snapshot.Status)
+		snapshot.Operations = security.HideObjectKeys(snapshot.Operations)
+		for i, row := range busiestBuckets {
+			busiestBuckets[i].BucketLoad = security.HideObjectKeys(row.BucketLoad)
+		}
+	}
 	region, activities := snapshot.Status, listActivities(snapshot)
 	v := &view{
 		RegionStatus:    region,
@@ -105,7 +114,7 @@ func newView(snapshot status.Snapshot, lookup string) *view {
 		Operations:      snapshot.Operations,
 		ShownActivities: limitRows(activities),
 		ActivityCount:   len(activities),
-		BusiestBuckets:  listBusiestBuckets(snapshot),
+		BusiestBuckets:  busiestBuckets,
 		Alternatives:    listAlternatives(region),
 	}
 	account, bucket, err := status.ParseLookup(v.Lookup)

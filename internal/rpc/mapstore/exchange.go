@@ -3,6 +3,7 @@ package mapstore
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -54,12 +55,41 @@ func (s *Store) GetRoutingMap(
 	if current := s.Current(); request.GetLacksZones() && current.HasZones() && known.Compare(current.Version()) <= 0 {
 		known = routing.Version{}
 	}
-	update := s.UpdateFor(known)
-	if security.IdentifyCaller(ctx).Authorize(security.Observe) != nil {
-		update = omitControlBackup(update)
-	}
+	update := s.buildUpdate(security.IdentifyCaller(ctx), known, request.GetKnownVisibilityId())
 	update.NodeName = s.config.NodeName
 	return update, nil
+}
+
+// buildUpdate is UpdateFor without what caller may not see.
+func (s *Store) buildUpdate(
+	caller security.Identity, known routing.Version, knownVisibilityID uint64,
+) *cellindexv1.RoutingMapUpdate {
+	current := s.Current()
+	var visibility routing.Visibility
+	if !caller.SeesAllKeys() {
+		visibility = routing.NewVisibility(current.Hasher(), caller.Accounts)
+	}
+	if knownVisibilityID != 0 && knownVisibilityID != visibility.ID {
+		if known.Compare(current.Version()) > 0 {
+			return &cellindexv1.RoutingMapUpdate{}
+		}
+		known = routing.Version{}
+	}
+	update := s.UpdateFor(known)
+	if caller.SeesAllKeys() && caller.Authorize(security.Observe) == nil {
+		return update
+	}
+	if caller.SeesAllKeys() {
+		return omitControlBackup(update)
+	}
+	// A delta cannot describe a change of placeholders, which are numbered.
+	if slices.ContainsFunc(update.Deltas, func(d *cellindexv1.RoutingMapDelta) bool { return !visibility.ShowsDelta(d) }) {
+		update = s.UpdateFor(routing.Version{})
+	}
+	if update = omitControlBackup(update); update.Full != nil {
+		visibility.HideBoundaries(update.Full)
+	}
+	return update
 }
 
 // omitControlBackup returns a shallow copy of update without the region's settings and operations.
@@ -89,7 +119,7 @@ func (s *Store) newRequest() *cellindexv1.GetRoutingMapRequest {
 	request := &cellindexv1.GetRoutingMapRequest{}
 	if current := s.Current(); current != nil {
 		request.KnownVersion, request.KnownRegionId = current.Version().Proto(), current.RegionID()
-		request.LacksZones = !current.HasZones()
+		request.LacksZones, request.KnownVisibilityId = !current.HasZones(), current.GetVisibilityID()
 	}
 	return request
 }

@@ -96,7 +96,7 @@ func (s *Store) Watch() (*routing.Map, <-chan struct{}) {
 	return current.routingMap, current.replaced
 }
 
-// Set adopts next if it is newer than the current map, or the same version with the zones
+// Set adopts next if it is newer than the current map, or the same version with zones or boundaries
 // that the current one lacks. A failure to persist it is logged, so that a full disk does not
 // stop routing. A stalled disk delays the return, but not the adoption.
 func (s *Store) Set(next *routing.Map) error {
@@ -119,12 +119,18 @@ func (s *Store) adoptMap(next *routing.Map) (isAdopted bool, _ error) {
 		switch order := next.Version().Compare(current.Version()); {
 		case order > 0:
 			deltas = append(deltas, next.DeltaFrom(current))
-		case order < 0 || current.HasZones() || !next.HasZones():
+		case order < 0 || !addsDetail(next, current):
 			return false, nil
 		}
 	}
 	s.publishLocked(next, deltas)
 	return true, nil
+}
+
+// addsDetail reports whether next can have zones or boundaries that current, which has the same version, lacks.
+func addsDetail(next, current *routing.Map) bool {
+	hiddenID := current.GetVisibilityID()
+	return (next.HasZones() && !current.HasZones()) || (hiddenID != 0 && hiddenID != next.GetVisibilityID())
 }
 
 // Apply validates update and adopts it as Set does.

@@ -26,6 +26,8 @@ type Credentials struct {
 
 	reloadMutex sync.Mutex
 	reloadedAt  time.Time
+	// lastFailure keeps the periodic checks of connections from repeating a warning.
+	lastFailure string
 }
 
 type tlsFiles struct {
@@ -78,10 +80,12 @@ func (c *Credentials) loadFiles() *tlsFiles {
 	defer c.reloadMutex.Unlock()
 	if time.Since(c.reloadedAt) >= reloadInterval {
 		c.reloadedAt = time.Now()
-		if files, err := readTLSFiles(c.directory); err != nil {
-			slog.Warn("keeping previous certificates", "directory", c.directory, "error", err)
-		} else {
+		if files, err := readTLSFiles(c.directory); err == nil {
 			c.current.Store(files)
+			c.lastFailure = ""
+		} else if err.Error() != c.lastFailure {
+			c.lastFailure = err.Error()
+			slog.Warn("keeping previous certificates", "directory", c.directory, "error", err)
 		}
 	}
 	return c.current.Load()

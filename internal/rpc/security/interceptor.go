@@ -62,7 +62,10 @@ func ServerOptions(audit *AuditLog, checks ...func(*tap.Info) error) []grpc.Serv
 			response, err = handler(ctx, request)
 			return err
 		})
-		return response, err
+		if result, isMessage := response.(proto.Message); isMessage && needsHiddenKeys(ctx, info.FullMethod) {
+			response = HideObjectKeys(result)
+		}
+		return response, omitHandoff(ctx, err)
 	}
 	stream := func(
 		server any,
@@ -70,7 +73,8 @@ func ServerOptions(audit *AuditLog, checks ...func(*tap.Info) error) []grpc.Serv
 		info *grpc.StreamServerInfo,
 		handler grpc.StreamHandler,
 	) error {
-		return intercept(stream.Context(), info.FullMethod, nil, func() error { return handler(server, stream) })
+		err := intercept(stream.Context(), info.FullMethod, nil, func() error { return handler(server, stream) })
+		return omitHandoff(stream.Context(), err)
 	}
 	return []grpc.ServerOption{
 		grpc.InTapHandle(newHeaderCheck(audit, checks...)),

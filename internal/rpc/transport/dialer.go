@@ -97,6 +97,9 @@ func (d Dialer) connect(stream *Stream) (*socket, error) {
 		conn.Close()
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
+	if secure != nil {
+		watchServer(ctx, d.TLS, secure.ConnectionState(), stream.Close)
+	}
 	return newSocket(output, secure), nil
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"container/list"
 	"context"
+	"crypto/tls"
 	"net"
 	"runtime"
 	"sync"
@@ -138,10 +139,14 @@ func (c *handshakeConn) releaseSlot() {
 type limitedCredentials struct {
 	credentials.TransportCredentials
 	limiter *handshakeLimiter
+	config  *tls.Config
 }
 
 func (c limitedCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	limited, finish := c.limiter.limitConn(conn)
 	defer finish()
-	return c.TransportCredentials.ServerHandshake(limited)
+	watched := newCancelableConn(limited)
+	secure, info, err := c.TransportCredentials.ServerHandshake(watched)
+	watchClient(watched.ctx, c.config, getTLSState(info), watched.abort)
+	return secure, info, err
 }

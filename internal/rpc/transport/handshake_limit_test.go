@@ -25,7 +25,9 @@ func newObservedConfig(t *testing.T, observeHello func()) (*tls.Config, Network,
 	config := credentials.ServerConfig("h2")
 	getConfig := config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		observeHello()
+		if hello.Conn != nil { // Otherwise a trustWatch asks.
+			observeHello()
+		}
 		return getConfig(hello)
 	}
 	return config, network, Dialer{Network: network, TLS: credentials.ClientConfig}

@@ -158,7 +158,10 @@ func (c dialCredentials) ClientHandshake(
 	authority string,
 	conn net.Conn,
 ) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(c.getConfig()).ClientHandshake(ctx, authority, conn)
+	watched := newCancelableConn(conn)
+	secure, info, err := credentials.NewTLS(c.getConfig()).ClientHandshake(ctx, authority, watched)
+	watchServer(watched.ctx, c.getConfig, getTLSState(info), watched.abort)
+	return secure, info, err
 }
 
 func (c dialCredentials) Clone() credentials.TransportCredentials { return c }
@@ -167,5 +170,5 @@ func newServerCredentials(config *tls.Config, limiter *handshakeLimiter) credent
 	if config == nil {
 		return insecure.NewCredentials()
 	}
-	return limitedCredentials{credentials.NewTLS(config), limiter}
+	return limitedCredentials{credentials.NewTLS(config), limiter, config}
 }

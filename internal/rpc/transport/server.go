@@ -201,6 +201,9 @@ func (s *Server) serveConnection(conn *limitedConn) {
 	}
 	conn.stream.Store(stream)
 	defer context.AfterFunc(s.ctx, stream.Close)()
+	if tlsState != nil {
+		watchClient(stream.ctx, s.tls, *tlsState, stream.Close)
+	}
 	stream.run(established, receiver)
 	stream.records.limit.releaseBuffer()
 }

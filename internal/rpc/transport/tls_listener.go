@@ -26,11 +26,13 @@ func NewTLSListener(source net.Listener, config *tls.Config, timeout time.Durati
 		acceptConnections(ctx, source, func(conn net.Conn) {
 			go func() {
 				limited, finish := limiter.limitConn(conn)
-				secure := tls.Server(limited, config)
+				watched := newCancelableConn(limited)
+				secure := tls.Server(watched, config)
 				handshakeCtx, cancelHandshake := context.WithTimeout(ctx, timeout)
 				_ = secure.HandshakeContext(handshakeCtx) // The http.Server logs the error.
 				cancelHandshake()
 				finish()
+				watchClient(watched.ctx, config, secure.ConnectionState(), watched.abort)
 				listener.deliverConnection(secure)
 			}()
 		})
