@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -31,6 +30,8 @@ type write struct {
 	ifWriteID *int64
 	// wasNewest means that version had the highest write ID that its key had ever had.
 	wasNewest bool
+	// isOldest means that version is a null version which is older than one with a lower write ID.
+	isOldest bool
 }
 
 // batch keeps the last write of each entry. PutVersion orders a key's entries, so the writes can be concurrent.
@@ -38,6 +39,8 @@ type batch struct {
 	writes  []write
 	indexes map[[2]string]int
 	size    int
+	// changeCount counts the changes that the batch covers, with those that need no write.
+	changeCount int
 	// hasNewSettings means that the source's settings have changed.
 	hasNewSettings bool
 }
@@ -58,11 +61,11 @@ func (b *batch) add(added write) {
 
 func (b *batch) isFull() bool { return len(b.writes) >= maxBatchWriteCount || b.size >= maxBatchSize }
 
-// Removals come last, so that a key does not vanish between two versions. A noncurrent
-// null version follows the others, among which PutVersion then finds its position.
+// Removals come last, so that a key does not vanish between two versions. A null version
+// whose write ID is out of order follows the others, below which PutVersion then stores it.
 const (
 	putPhase = iota
-	nullVersionPhase
+	oldestVersionPhase
 	removalPhase
 	phaseCount
 )
@@ -71,8 +74,8 @@ func (w *write) getPhase() int {
 	switch {
 	case w.version == nil:
 		return removalPhase
-	case w.versionID == nullVersionID && w.version.NewerVersionCount > 0:
-		return nullVersionPhase
+	case w.isOldest:
+		return oldestVersionPhase
 	default:
 		return putPhase
 	}
@@ -153,20 +156,26 @@ func (r *replicator) replaceEntry(ctx context.Context, applied *write) error {
 	request := &cellindexv1.PutVersionRequest{
 		Account: r.Account, Bucket: r.Bucket, BucketId: r.destinationID, StandbyWriterId: r.writerID,
 		Version: applied.version, AllowMissingLocations: true, AcceptFreedLocations: true,
+		AllowAnyTime: !cellindexv1.HasPlausibleTimes(applied.version), IsOldest: applied.isOldest,
 	}
-	response, err := r.callDestination(ctx, request)
+	if applied.isOldest { // A stored entry would keep its position.
+		if err := r.removeEntry(ctx, applied); err != nil {
+			return err
+		}
+	}
+	response, err := r.callRegion(ctx, r.Destination, request)
 	// Only a later change supersedes a write that was the newest. Another, such as a restore, can lower the write ID.
 	if !response.GetPutVersion().GetIsSuperseded() || applied.wasNewest {
 		return err
 	}
 	if err = r.removeEntry(ctx, applied); err == nil {
-		_, err = r.callDestination(ctx, request)
+		_, err = r.callRegion(ctx, r.Destination, request)
 	}
 	return err
 }
 
 func (r *replicator) removeEntry(ctx context.Context, applied *write) error {
-	_, err := r.callDestination(ctx, &cellindexv1.DeleteObjectRequest{
+	_, err := r.callRegion(ctx, r.Destination, &cellindexv1.DeleteObjectRequest{
 		Account: r.Account, Bucket: r.Bucket, BucketId: r.destinationID, StandbyWriterId: r.writerID,
 		Key: applied.key, VersionId: applied.versionID, IfMatchWriteId: applied.ifWriteID, BypassGovernance: true,
 	})
@@ -179,17 +188,4 @@ func (r *replicator) removeEntry(ctx context.Context, applied *write) error {
 		}
 	}
 	return err
-}
-
-// callDestination repeats a call that had no effect, as under a rate limit. After an
-// unknown outcome the attempt must end, because the call could commit after a later one.
-func (r *replicator) callDestination(ctx context.Context, body cellindexv1.RequestBody) (*cellindexv1.Response, error) {
-	for delay, startTime := minRetryDelay, time.Now(); ; delay = min(2*delay, maxRetryDelay) {
-		response, err := r.Destination.Do(ctx, body.Envelope())
-		isRefused := errors.Is(err, cellindexv1.Error_RATE_LIMITED) || errors.Is(err, cellindexv1.Error_OVERLOADED)
-		if !isRefused || cellindexv1.AsError(err).Outcome != cellindexv1.Error_NOT_APPLIED ||
-			time.Since(startTime) > outageTimeout || !concurrent.Sleep(ctx, delay) {
-			return response, err
-		}
-	}
 }

@@ -3,20 +3,16 @@ package replication
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 	"strings"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/client"
 )
 
 // chunkDuration separates two reads of the feed during a copy. The copy of a large bucket can
 // therefore take longer than the feed retains its changes, and holds no snapshot for long.
 const chunkDuration = 2 * time.Second
-
-var errStopped = errors.New("the reader has stopped")
 
 // copyChunk makes the keys from NextKey on equal to the source's, until chunkDuration has passed.
 func (r *replicator) copyChunk(ctx context.Context) error {
@@ -34,6 +30,9 @@ func (r *replicator) copyChunk(ctx context.Context) error {
 	r.reportProgress()
 	var differences batch
 	applyDifferences := func() error {
+		if err := r.checkExportedSource(ctx); err != nil {
+			return err
+		}
 		err := r.applyBatch(ctx, &differences)
 		if differences = (batch{}); err == nil {
 			r.recordProgress()
@@ -71,17 +70,17 @@ func (r *replicator) copyChunk(ctx context.Context) error {
 // comparison is one version of either bucket, with the write that makes the standby have it or lack it.
 type comparison struct {
 	write
-	isEqual bool
+	// isCopied means that the standby has the version.
+	isCopied, isEqual bool
 }
 
 // compareKeys merges exports of both buckets. The caller may apply each write at once.
 func (r *replicator) compareKeys(ctx context.Context, keys *cellindexv1.KeyRange) iter.Seq2[comparison, error] {
 	return func(yield func(comparison, error) bool) {
 		originals, copies := r.openExport(ctx, r.Source, keys), r.openExport(ctx, r.Destination, keys)
-		defer originals.stop()
-		defer copies.stop()
 		// The write ID of a null version of format version 1 can be out of order, so it is matched by its key.
 		var keyWithNullVersion string
+		var newer *cellindexv1.ObjectVersion
 		for {
 			original, copied := originals.peek(), copies.peek()
 			if err := cmp.Or(originals.err, copies.err); err != nil {
@@ -95,11 +94,14 @@ func (r *replicator) compareKeys(ctx context.Context, keys *cellindexv1.KeyRange
 			if order := compareVersions(original, copied); order > 0 {
 				step.write = write{key: copied.Key, versionID: copied.VersionId, ifWriteID: &copied.WriteId}
 				step.isEqual = copied.VersionId == nullVersionID && copied.Key == keyWithNullVersion
+				step.isCopied = true
 				copies.advance()
 			} else {
 				step.write = write{key: original.Key, versionID: original.VersionId, version: original}
+				step.isOldest = newer.GetKey() == original.Key && newer.WriteId <= original.WriteId
+				newer = original
 				if originals.advance(); order == 0 {
-					step.isEqual = areEqual(original, copied)
+					step.isCopied, step.isEqual = true, areEqual(original, copied)
 					copies.advance()
 				}
 				if original.VersionId == nullVersionID {
@@ -135,47 +137,3 @@ func areEqual(original, copied *cellindexv1.ObjectVersion) bool {
 	copied.BucketVersioning, copied.BucketVersionCount = original.BucketVersioning, original.BucketVersionCount
 	return original.EqualVT(copied)
 }
-
-// exportReader returns the versions of an export one at a time.
-type exportReader struct {
-	readPage func() (*cellindexv1.ExportBucketResponse, error, bool)
-	stop     func()
-	versions []*cellindexv1.ObjectVersion
-	err      error
-}
-
-func (r *replicator) openExport(ctx context.Context, region *client.Client, keys *cellindexv1.KeyRange) *exportReader {
-	request := &cellindexv1.ExportBucketRequest{Account: r.Account, Bucket: r.Bucket, Keys: keys}
-	// A position makes the export fail for a later bucket with the name.
-	request.Position = &cellindexv1.ExportPosition{BucketId: r.destinationID}
-	if region == r.Source {
-		request.Position.BucketId = r.checkpoint.SourceBucketID
-	}
-	reader := &exportReader{}
-	reader.readPage, reader.stop = iter.Pull2(func(yield func(*cellindexv1.ExportBucketResponse, error) bool) {
-		err := region.ExportBucket(ctx, request, func(page *cellindexv1.ExportBucketResponse) error {
-			if !yield(page, nil) {
-				return errStopped
-			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, errStopped) {
-			yield(nil, err)
-		}
-	})
-	return reader
-}
-
-// peek returns nil after the last version or an error.
-func (e *exportReader) peek() *cellindexv1.ObjectVersion {
-	for len(e.versions) == 0 {
-		page, err, isOpen := e.readPage()
-		if e.err = cmp.Or(e.err, err); !isOpen || err != nil {
-			return nil
-		}
-		e.versions = page.Versions
-	}
-	return e.versions[0]
-}
-
-func (e *exportReader) advance() { e.versions = e.versions[1:] }

@@ -7,63 +7,59 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/client"
 )
 
 // Invariant: at most one of the two buckets is no standby. An attempt replaces the destination's writer ID, then the
 // source's, and promotes the destination only if that still has its ID. Of two opposite cutovers one therefore fails.
+// The source is promoted again only with a revision from before such a replacement of the destination's ID.
 
-func (r *replicator) checkSourceRole(ctx context.Context, source *cellindexv1.GetBucketStandbyResponse) error {
-	standby := source.Standby
-	switch isReversed := standby.GetSource() == r.nameDestination(); {
-	case source.HasLostDemotion:
-		return fmt.Errorf("%w: a recovery can have lost a demotion of %s. Replicate to it from its owner with "+
-			"--overwrite, or promote it if no other bucket owns its locations", ErrRefused, r.nameSource())
-	case isReversed && !decodeCheckpoint(standby).IsDemoted:
-		return fmt.Errorf("%w: the source is a standby of %s, and can lack its writes. Replicate in the other "+
-			"direction", ErrRefused, standby.Source)
-	case isReversed && r.Mode != CutOver:
-		return fmt.Errorf("%w: the source is a standby of %s. Replicate in the other direction, or finish "+
-			"an interrupted cutover with --cutover", ErrRefused, standby.Source)
-	case standby != nil && !isReversed && r.Mode == CutOver:
-		return fmt.Errorf("%w: the source is a standby of %q, which owns its locations", ErrRefused, standby.Source)
-	case isReversed:
-		return r.checkSourceIsUnrecovered(ctx, standby)
-	default:
-		return nil
-	}
+// isCutOver reports whether the source is a standby of the destination, which a promotion has made an owner.
+func (r *replicator) isCutOver(pair bucketPair) bool {
+	return r.isReversed(pair.source) && pair.destination != nil && pair.destination.Standby == nil &&
+		pair.destination.DemotionCount >= decodeCheckpoint(pair.source.Standby).SourceDemotionCount
 }
 
-// checkSourceIsUnrecovered refuses to finish a cutover that can have been finished, and reversed, in a lost history.
-func (r *replicator) checkSourceIsUnrecovered(ctx context.Context, standby *cellindexv1.BucketStandby) error {
-	historyIDs, err := r.fetchHistoryIDs(ctx, r.Source)
-	if err == nil && !containsAll(decodeCheckpoint(standby).DemotedHistoryIDs, historyIDs) {
-		return fmt.Errorf("%w: the source has been recovered since its demotion, and can lack the writes of %s. "+
-			"Replicate in the other direction, or promote the bucket with the latest writes",
-			ErrRefused, standby.Source)
+// confirmCutover requires isCutOver.
+func (r *replicator) confirmCutover(pair bucketPair) error {
+	if err := r.checkDestinationID(pair); err != nil {
+		return err
 	}
-	return err
-}
-
-// checkRepeatedCutover refuses to finish a cutover whose destination, which can be nil, can have lost a later one.
-func (r *replicator) checkRepeatedCutover(source, destination *cellindexv1.GetBucketStandbyResponse) error {
-	if r.Mode != CutOver || source.Standby == nil ||
-		(!destination.GetHasLostDemotion() && !destination.GetIsRoleUnconfirmed()) {
-		return nil
-	}
-	return fmt.Errorf("%w: a recovery can have lost a cutover from %s to a third region. If no other region owns "+
-		"the bucket, promote the one with the latest writes", ErrRefused, r.nameDestination())
-}
-
-// confirmCutover follows the discovery that the source is a standby of the destination, which is none.
-func (r *replicator) confirmCutover(source, destination *cellindexv1.GetBucketStandbyResponse) error {
-	if promotedID := decodeCheckpoint(source.Standby).SourceBucketID; promotedID != destination.BucketId {
-		return fmt.Errorf("%w: the source was cut over to bucket ID %q, but %s has ID %s. "+
-			"Promote the source, if no other bucket has its locations",
-			ErrRefused, promotedID, r.nameDestination(), destination.BucketId)
+	if pair.source.Standby.EarlierGarbage == cellindexv1.BucketStandby_WITHHOLD {
+		return fmt.Errorf("%w: %s was promoted before the cutover had copied the last writes, which only the source "+
+			"can have. A replication in the other direction deletes them", ErrRefused, r.nameDestination())
 	}
 	r.recordPromotion()
 	return nil
+}
+
+func (r *replicator) checkDestinationID(pair bucketPair) error {
+	promotedID := decodeCheckpoint(pair.source.Standby).SourceBucketID
+	if promotedID != pair.destination.GetBucketId() {
+		return fmt.Errorf("%w: the source was cut over to bucket ID %q, which %s no longer has. Promote the source "+
+			"only if no other bucket has or has freed its locations", ErrRefused, promotedID, r.nameDestination())
+	}
+	return nil
+}
+
+// checkRepeatedCutover refuses to end the write pause of a demoted source, if another bucket can have later writes.
+func (r *replicator) checkRepeatedCutover(pair bucketPair) error {
+	if !r.isReversed(pair.source) {
+		return nil
+	}
+	switch destination := pair.destination; {
+	case !containsAll(decodeCheckpoint(pair.source.Standby).DemotedHistoryIDs, pair.sourceHistoryIDs):
+		return fmt.Errorf("%w: the source has been recovered since its demotion, and can lack the writes of %s. "+
+			"Replicate in the other direction, or promote the bucket with the latest writes",
+			ErrRefused, r.nameDestination())
+	case destination.GetHasLostDemotion() || destination.GetIsRoleUnconfirmed():
+		return fmt.Errorf("%w: a recovery can have lost a cutover from %s to a third region. If no other region owns "+
+			"the bucket, promote the one with the latest writes", ErrRefused, r.nameDestination())
+	case destination.GetStandby() != nil && destination.Standby.Source != r.nameSource():
+		return fmt.Errorf("%w: the source is a standby of %s, which has become one of %q. Replicate from the owner",
+			ErrRefused, r.nameDestination(), destination.Standby.Source)
+	default:
+		return r.checkDestinationID(pair)
+	}
 }
 
 func (r *replicator) recordPromotion() {
@@ -92,80 +88,56 @@ func (r *replicator) cutOver(ctx context.Context) error {
 
 func (r *replicator) applyLastChanges(ctx context.Context) error { return r.applyChanges(ctx, 0) }
 
-// recordHandover precedes the demotion of the bucket in region, and does nothing for a standby.
-// After it, no recovery makes the bucket an owner again.
-func (r *replicator) recordHandover(
-	ctx context.Context, region *client.Client, state *cellindexv1.GetBucketStandbyResponse, historyIDs []uint64,
-) error {
-	if state.Standby != nil {
-		return nil
-	}
-	_, err := region.RecordHandover(ctx, &cellindexv1.RecordHandoverRequest{
-		Account: r.Account, Bucket: r.Bucket, DemotionCount: state.DemotionCount + 1, HistoryIds: historyIDs,
-	})
-	return err
-}
-
-func (r *replicator) prepareDemotion(ctx context.Context) (err error) {
-	if r.sourceHistoryIDs, err = r.fetchHistoryIDs(ctx, r.Source); err != nil {
-		return err
-	}
-	source, err := r.fetchDemotableSource(ctx)
+func (r *replicator) prepareDemotion(ctx context.Context) error {
+	source, err := r.fetchValidSource(ctx)
 	if err != nil {
 		return err
 	}
-	return r.recordHandover(ctx, r.Source, source, r.sourceHistoryIDs)
-}
-
-func (r *replicator) fetchDemotableSource(ctx context.Context) (*cellindexv1.GetBucketStandbyResponse, error) {
-	source, err := r.fetchState(ctx, r.Source)
-	if err != nil {
-		return nil, err
+	if err := r.checkSourceHistories(ctx); err != nil {
+		return err
 	}
-	destination, err := r.fetchState(ctx, r.Destination)
-	if err != nil {
-		return nil, err
-	}
-	// The next checkpoint copies the other settings.
-	copied, original := destination.Configuration, source.Configuration
-	if (copied.ObjectLock != nil && original.ObjectLock == nil) ||
-		(copied.Versioning != original.Versioning && original.Versioning == cellindexv1.Bucket_UNVERSIONED) {
-		return nil, fmt.Errorf("%w: the destination has versioning or Object Lock, which the source lacks", ErrRefused)
-	}
-	return source, r.checkSourceRole(ctx, source)
+	r.demotedState = source
+	return r.recordHandover(ctx, r.Source, source, r.checkpoint.SourceHistoryIDs)
 }
 
 // demoteSource returns once no partition of the source accepts a write.
 func (r *replicator) demoteSource(ctx context.Context) error {
-	source, err := r.fetchDemotableSource(ctx)
+	// After a takeover, the source can already have been cut over, and back.
+	destination, err := r.fetchState(ctx, r.Destination)
 	if err != nil {
 		return err
 	}
-	if r.demotionTime.IsZero() {
-		r.demotionTime = time.Now()
+	if destination.Standby.GetWriterId() != r.writerID {
+		return fmt.Errorf("%w: the standby has another writer", errNewAttempt)
 	}
 	r.sourceWriterID = drawWriterID()
-	return r.putSourceStandby(ctx, source.Standby.GetWriterId(), cellindexv1.BucketStandby_WITHHOLD)
+	startTime := time.Now()
+	err = r.putSourceStandby(ctx, newRoleChange(r.demotedState), cellindexv1.BucketStandby_WITHHOLD)
+	if mayHaveApplied(err) && r.demotionTime.IsZero() {
+		r.demotionTime, r.endsWritePause = startTime, true
+	}
+	return err
 }
 
 // releaseSourceGarbage requires a destination with every change, which references none of those locations.
 func (r *replicator) releaseSourceGarbage(ctx context.Context) error {
-	return r.putSourceStandby(ctx, r.sourceWriterID, cellindexv1.BucketStandby_DELIVER)
+	request := &cellindexv1.PutBucketStandbyRequest{BucketId: r.checkpoint.SourceBucketID, IfWriterId: r.sourceWriterID}
+	return r.putSourceStandby(ctx, request, cellindexv1.BucketStandby_DELIVER)
 }
 
+// putSourceStandby completes request, which has the conditions.
 func (r *replicator) putSourceStandby(
-	ctx context.Context, ifWriterID uint64, garbage cellindexv1.BucketStandby_EarlierGarbage,
+	ctx context.Context, request *cellindexv1.PutBucketStandbyRequest, garbage cellindexv1.BucketStandby_EarlierGarbage,
 ) error {
-	reversed := checkpoint{SourceBucketID: r.destinationID, IsDemoted: true, DemotedHistoryIDs: r.sourceHistoryIDs}
-	return r.replaceStandby(ctx, r.Source, &cellindexv1.PutBucketStandbyRequest{
-		BucketId: r.checkpoint.SourceBucketID, IfWriterId: ifWriterID,
-		Standby: &cellindexv1.BucketStandby{
-			WriterId:       r.sourceWriterID,
-			Source:         r.nameDestination(),
-			Checkpoint:     reversed.encode(),
-			EarlierGarbage: garbage,
-		},
-	})
+	reversed := checkpoint{
+		SourceBucketID: r.destinationID, SourceHistoryIDs: r.checkpoint.HistoryIDs,
+		SourceDemotionCount: r.destinationDemotionCount,
+		IsDemoted:           true, DemotedHistoryIDs: r.checkpoint.SourceHistoryIDs,
+	}
+	request.Standby = &cellindexv1.BucketStandby{
+		WriterId: r.sourceWriterID, Source: r.nameDestination(), Checkpoint: reversed.encode(), EarlierGarbage: garbage,
+	}
+	return r.replaceStandby(ctx, r.Source, request)
 }
 
 // compareUsage is an independent check of the copy, while neither bucket changes.
@@ -185,11 +157,48 @@ func (r *replicator) compareUsage(ctx context.Context) error {
 		return err
 	}
 	reason := fmt.Sprintf("the standby's counts and sizes are %v, expected %v", summarize(copied), summarize(original))
+	if r.hasUsageDiffered {
+		return errors.New(reason + ", also after a second copy")
+	}
+	r.hasUsageDiffered = true
 	r.restartCopy(reason)
 	return fmt.Errorf("%w: %s", errNewAttempt, reason)
 }
 
-func (r *replicator) promoteDestination(ctx context.Context) error {
-	request := &cellindexv1.PutBucketStandbyRequest{BucketId: r.destinationID, IfWriterId: r.writerID}
-	return r.replaceStandby(ctx, r.Destination, request)
+// promoteSource requires a state that was read before the destination got its present writer ID.
+func (r *replicator) promoteSource(ctx context.Context, source *bucketState) error {
+	if err := r.replaceStandby(ctx, r.Source, newRoleChange(source)); err != nil {
+		return err
+	}
+	r.Logger.Warn("the source accepts writes again")
+	r.demotionTime, r.endsWritePause = time.Time{}, false
+	return nil
+}
+
+// cancelCutover follows a permanent failure. It fails unless the source is an owner afterwards.
+func (r *replicator) cancelCutover(ctx context.Context) error {
+	pair, err := r.fetchPair(ctx)
+	if err != nil {
+		return err
+	}
+	if pair.source.Standby == nil {
+		return nil
+	}
+	if pair.sourceHistoryIDs, err = r.fetchHistoryIDs(ctx, r.Source); err != nil {
+		return err
+	}
+	if err := errors.Join(r.checkSourceRole(pair.source), r.checkRepeatedCutover(pair)); err != nil {
+		return err
+	}
+	if pair.destination.Standby == nil {
+		return fmt.Errorf("%s has been promoted", r.nameDestination())
+	}
+	// No delayed promotion can follow the new writer ID.
+	fence := newRoleChange(pair.destination)
+	fence.Standby = pair.destination.Standby
+	fence.Standby.WriterId = drawWriterID()
+	if err := r.replaceStandby(ctx, r.Destination, fence); err != nil {
+		return err
+	}
+	return r.promoteSource(ctx, pair.source)
 }

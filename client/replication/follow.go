@@ -15,17 +15,17 @@ const followWait = time.Second
 // startCursor enables the source's feed if necessary, and begins after its latest change.
 func (r *replicator) startCursor(ctx context.Context) error {
 	request := &cellindexv1.ReadChangesRequest{Account: r.Account, Bucket: r.Bucket, StartAtEnd: true}
-	page, err := r.Source.ReadChanges(ctx, request)
+	response, err := r.callRegion(ctx, r.Source, request)
 	if errors.Is(err, cellindexv1.Error_INVALID_BUCKET_STATE) {
 		r.Logger.Info("enabling the change feed of the source")
-		_, err = r.Source.PutBucketChangeFeed(ctx, &cellindexv1.PutBucketChangeFeedRequest{
+		_, err = r.callRegion(ctx, r.Source, &cellindexv1.PutBucketChangeFeedRequest{
 			Account: r.Account, Bucket: r.Bucket, BucketId: r.checkpoint.SourceBucketID, Enabled: true,
 		})
 		if err == nil {
-			page, err = r.Source.ReadChanges(ctx, request)
+			response, err = r.callRegion(ctx, r.Source, request)
 		}
 	}
-	r.checkpoint.Cursor, r.synchronizedTime = page.GetNextCursor(), time.Now()
+	r.checkpoint.Cursor, r.synchronizedTime = response.GetReadChanges().GetNextCursor(), time.Now()
 	return err
 }
 
@@ -36,11 +36,11 @@ func (r *replicator) applyChanges(ctx context.Context, wait time.Duration) error
 		var changes batch
 		last, synchronizedTime, err := r.readChanges(ctx, wait, &changes)
 		if last != nil {
-			if err := r.applyBatch(ctx, &changes); err != nil {
+			if err := r.applyChangeBatch(ctx, &changes); err != nil {
 				return err
 			}
 			r.checkpoint.Cursor, r.synchronizedTime, hasMore = last.NextCursor, synchronizedTime, last.HasMore
-			r.recordProgress()
+			r.reportProgress()
 		}
 		if errors.Is(err, cellindexv1.Error_CHANGES_LOST) || errors.Is(err, cellindexv1.Error_INVALID_BUCKET_STATE) {
 			r.restartCopy(err.Error())
@@ -59,6 +59,19 @@ func (r *replicator) applyChanges(ctx context.Context, wait time.Duration) error
 	return nil
 }
 
+func (r *replicator) applyChangeBatch(ctx context.Context, changes *batch) error {
+	if len(changes.writes) > 0 {
+		if _, err := r.fetchValidSource(ctx); err != nil && !r.isOwnerDeleted(err) {
+			return err
+		}
+	}
+	err := r.applyBatch(ctx, changes)
+	if err == nil && changes.changeCount > 0 { // An idle feed must not postpone the timeout of a cutover.
+		r.progressTime = time.Now()
+	}
+	return err
+}
+
 // readChanges fills changes with the pages up to last, also if a further read fails.
 // With them, the standby has the changes before about synchronizedTime.
 func (r *replicator) readChanges(ctx context.Context, wait time.Duration, changes *batch) (
@@ -69,10 +82,11 @@ func (r *replicator) readChanges(ctx context.Context, wait time.Duration, change
 	}
 	synchronizedTime = r.synchronizedTime
 	for pageCount := 0; pageCount < maxBatchPageCount && !changes.isFull() && err == nil; pageCount++ {
-		var page *cellindexv1.ReadChangesResponse
-		if page, err = r.Source.ReadChanges(ctx, request); err != nil {
+		var response *cellindexv1.Response
+		if response, err = r.callRegion(ctx, r.Source, request); err != nil {
 			break
 		}
+		page := response.GetReadChanges()
 		for _, change := range page.Changes {
 			if change.BucketId != r.checkpoint.SourceBucketID {
 				err = errSourceReplaced // The next attempt starts a new cursor.
@@ -93,6 +107,7 @@ func (r *replicator) readChanges(ctx context.Context, wait time.Duration, change
 
 func (r *replicator) addChange(changes *batch, change *cellindexv1.Change) {
 	r.isCheckpointStored = false
+	changes.changeCount++
 	switch {
 	case change.Kind == cellindexv1.Change_BUCKET_CONFIGURED:
 		changes.hasNewSettings = true

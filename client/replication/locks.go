@@ -29,7 +29,7 @@ type lockRetry struct {
 
 // setLock gives the stored entry of target the retention and legal hold of lock, which may be nil.
 func (r *replicator) setLock(ctx context.Context, target *write, lock *cellindexv1.ExtendedAttributes) error {
-	_, err := r.callDestination(ctx, &cellindexv1.PutObjectRetentionRequest{
+	_, err := r.callRegion(ctx, r.Destination, &cellindexv1.PutObjectRetentionRequest{
 		Account: r.Account, Bucket: r.Bucket, BucketId: r.destinationID, StandbyWriterId: r.writerID,
 		Key: target.key, VersionId: target.versionID, BypassGovernance: true,
 		Mode: lock.GetRetention().GetMode(), RetainUntilMs: lock.GetRetention().GetRetainUntilMs(),
@@ -37,25 +37,46 @@ func (r *replicator) setLock(ctx context.Context, target *write, lock *cellindex
 	if err != nil {
 		return err
 	}
-	_, err = r.callDestination(ctx, &cellindexv1.PutObjectLegalHoldRequest{
+	_, err = r.callRegion(ctx, r.Destination, &cellindexv1.PutObjectLegalHoldRequest{
 		Account: r.Account, Bucket: r.Bucket, BucketId: r.destinationID, StandbyWriterId: r.writerID,
 		Key: target.key, VersionId: target.versionID, Enabled: lock.GetLegalHold(),
 	})
 	return err
 }
 
-// synchronizeKey copies the present state of key, or records it as locked.
-func (r *replicator) synchronizeKey(ctx context.Context, key string) error {
-	var conflict error
+// copyKey applies the differences one at a time, and returns the conflicts apart from other errors.
+func (r *replicator) copyKey(ctx context.Context, key string) (conflict, _ error) {
+	var differences []write
 	for step, err := range r.compareKeys(ctx, &cellindexv1.KeyRange{Start: key, End: routing.FindNextBoundary(key)}) {
-		if err == nil && !step.isEqual {
-			err = r.applyWrite(ctx, &step.write)
+		if err != nil {
+			return nil, err
 		}
-		if isConflict(err) {
+		if !step.isEqual {
+			differences = append(differences, step.write)
+		}
+		if len(differences) == maxBatchWriteCount {
+			conflict = errors.New("the key has too many differences for one comparison")
+			break
+		}
+	}
+	if err := r.checkExportedSource(ctx); err != nil {
+		return nil, err
+	}
+	for i := range differences {
+		if err := r.applyWrite(ctx, &differences[i]); isConflict(err) {
 			conflict = errors.Join(conflict, err)
 		} else if err != nil {
-			return err
+			return nil, err
 		}
+	}
+	return conflict, nil
+}
+
+// synchronizeKey copies the present state of key, or records it as locked.
+func (r *replicator) synchronizeKey(ctx context.Context, key string) error {
+	conflict, err := r.copyKey(ctx, key)
+	if err != nil {
+		return err
 	}
 	lockedKeys := &r.checkpoint.LockedKeys
 	switch index := slices.Index(*lockedKeys, key); {

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -41,7 +42,8 @@ type Config struct {
 	Source, Destination *client.Client
 	Account, Bucket     string
 	Mode                Mode
-	// Overwrite accepts a destination with versions that are no copy of this source, and deletes them.
+	// Overwrite accepts a destination with versions that are no copy of this source, or that a recovery of the
+	// source can have lost, and deletes them.
 	Overwrite bool
 	// ReportProgress, if set, is called after each batch and each failure, on the goroutine of Run.
 	ReportProgress func(Progress)
@@ -63,6 +65,8 @@ type Progress struct {
 	LockedKeyCount int
 	// WritePause is the time from the source's demotion in this run to the destination's promotion.
 	WritePause time.Duration
+	// HasChanged is set in the result of Run, unless the run has left both regions as they were.
+	HasChanged bool
 }
 
 // ErrRefused is wrapped by the error of a run that could lose data, or let two regions free the same bytes.
@@ -83,14 +87,22 @@ type replicator struct {
 	writerID      uint64
 	ownWriterIDs  []uint64
 	destinationID string
-	// sourceWriterID is the one with which a cutover has demoted the source.
+	// These describe the destination after the last claim.
+	claimedBucketID          string
+	claimedHistoryIDs        []uint64
+	destinationDemotionCount uint64
+	// createdBucketID is set from the creation of the destination to its demotion.
+	createdBucketID string
+	// A cutover replaces the source's demotedState by one with sourceWriterID.
+	demotedState   *bucketState
 	sourceWriterID uint64
-	// sourceHistoryIDs are those of the source's partitions before that.
-	sourceHistoryIDs []uint64
-	// mayDemoteDestination is set from the creation of the destination, or the record of its handover, to its demotion.
-	mayDemoteDestination bool
-	// hasSeenSource is set once the source has existed, and hasClaimed once the standby has had writerID.
-	hasSeenSource, hasClaimed bool
+	// endsWritePause is set while the source can be demoted, and this run has claimed its destination.
+	endsWritePause bool
+	// isSourceStandby is from the last read of the source.
+	isSourceStandby, hasUsageDiffered bool
+	hasChanged                        atomic.Bool
+	// hasSeenSource is set once the source has existed.
+	hasSeenSource bool
 	// isCheckpointStored is false once checkpoint has progressed beyond encodedCheckpoint.
 	isCheckpointStored bool
 	encodedCheckpoint  []byte
@@ -108,10 +120,23 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 		return Progress{}, fmt.Errorf("%w: the source and the destination are both %s", ErrRefused, r.nameSource())
 	}
 	err := r.repeatAttempts(ctx)
-	if err != nil && !r.demotionTime.IsZero() {
-		err = fmt.Errorf("%w: %w", ErrSourceDemoted, err)
+	if err != nil && r.endsWritePause {
+		err = r.endWritePause(ctx, err)
 	}
+	r.progress.HasChanged = r.hasChanged.Load()
 	return r.progress, err
+}
+
+// endWritePause returns the error of a run that has ended with failure.
+func (r *replicator) endWritePause(ctx context.Context, failure error) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", ErrSourceDemoted, failure)
+	}
+	if err := r.cancelCutover(ctx); err != nil {
+		r.Logger.Warn("the source stays a standby", "error", err)
+		return fmt.Errorf("%w: %w", ErrSourceDemoted, failure)
+	}
+	return fmt.Errorf("the cutover is canceled, and the source accepts writes: %w", failure)
 }
 
 func (r *replicator) repeatAttempts(ctx context.Context) error {
@@ -143,6 +168,8 @@ func (r *replicator) isTemporary(err error) bool {
 		return false
 	case failure.Reason == cellindexv1.Error_NO_SUCH_BUCKET: // An import hides its bucket.
 		return r.hasSeenSource
+	case failure.Reason == cellindexv1.Error_LOCATION_COLLECTED: // It ends with the collector's acknowledgement.
+		return true
 	default:
 		return failure.Outcome != cellindexv1.Error_REJECTED || failure.Reason == cellindexv1.Error_DEADLINE_PASSED ||
 			failure.Reason == cellindexv1.Error_INVALID_BUCKET_STATE
@@ -150,7 +177,7 @@ func (r *replicator) isTemporary(err error) bool {
 }
 
 func (r *replicator) runAttempt(ctx context.Context) error {
-	if isComplete, err := r.claimStandby(ctx); isComplete || err != nil {
+	if isComplete, err := r.beginAttempt(ctx); isComplete || err != nil {
 		return err
 	}
 	if err := r.retryLockedKeys(ctx); err != nil {

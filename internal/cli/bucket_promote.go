@@ -25,10 +25,15 @@ func newBucketPromoteCommand(env *environment) *cobra.Command {
 		case !isConfirmed:
 			return withExitCode(exitRefused, explainPromotion(address, state))
 		}
-		response, err := region.PutBucketStandby(ctx, &cellindexv1.PutBucketStandbyRequest{
+		request := &cellindexv1.PutBucketStandbyRequest{
 			Account: address.account, Bucket: address.bucket, BucketId: state.BucketId,
 			IfWriterId: state.Standby.WriterId,
-		})
+		}
+		// A cutover keeps that writer ID. In any other standby, each checkpoint changes the revision.
+		if state.Standby.EarlierGarbage == cellindexv1.BucketStandby_WITHHOLD {
+			request.IfRevision = state.Revision
+		}
+		response, err := region.PutBucketStandby(ctx, request)
 		if err != nil {
 			return err
 		}

@@ -110,7 +110,7 @@ func (o *replicateOptions) replicateBucket(
 			"%w\nRun the same command again. If the destination is lost, run 'bucket promote' on the source",
 			err,
 		)
-	case errors.Is(err, replication.ErrRefused):
+	case errors.Is(err, replication.ErrRefused) && !progress.HasChanged:
 		return withExitCode(exitRefused, err)
 	case err != nil:
 		return err

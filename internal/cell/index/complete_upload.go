@@ -14,7 +14,7 @@ import (
 func (b *bucketWriter) completeMultipartUpload(
 	request *cellindexv1.CompleteMultipartUploadRequest,
 ) (*cellindexv1.Response, error) {
-	upload, err := b.findUpload(request.Key, request.UploadId)
+	upload, err := b.findActiveUpload(request.Key, request.UploadId)
 	if errors.Is(err, cellindexv1.Error_NO_SUCH_UPLOAD) {
 		return b.repeatCompletion(request)
 	}

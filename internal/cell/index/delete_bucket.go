@@ -99,7 +99,7 @@ func (d *bucketDeletion) listUploads() error {
 
 func (d *bucketDeletion) abortUploads() error {
 	for _, aborted := range d.abortedUploads {
-		d.discardParts(string(aborted.key), aborted.upload, aborted.records)
+		d.discardParts(aborted)
 	}
 	d.usage.uploadCount, d.usage.parts = 0, totals{}
 	return d.clearKeyspace(uploadKeyspace, int64(len(d.abortedUploads)))

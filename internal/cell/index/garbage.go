@@ -245,9 +245,10 @@ func (b *bucketWriter) discardLocation(key string, location []byte, size int64) 
 	}
 }
 
-func (b *bucketWriter) discardParts(key string, upload sequence, parts totals) {
-	if parts.count > 0 {
-		b.addGarbage(key, garbageItem{generation: b.getUploadGeneration(key, upload), records: parts, upload: upload})
+// discardParts takes a result of newAbortedParts.
+func (b *bucketWriter) discardParts(aborted garbageItem) {
+	if aborted.records.count > 0 {
+		b.addGarbage(string(aborted.key), aborted)
 	}
 }
 

@@ -2,6 +2,8 @@ package index
 
 import (
 	"cmp"
+	"math"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,10 +13,9 @@ import (
 // maxObjectSize is what a multipart upload can reach.
 const maxObjectSize = maxUploadSize * maxPartNumber
 
-// These are in the years 1973 and 2100. They reject times in seconds and in microseconds.
 const (
-	minLastModifiedMs = 100_000_000_000
-	maxLastModifiedMs = 4_102_444_800_000
+	minLastModifiedMs = cellindexv1.MinLastModifiedMs
+	maxLastModifiedMs = cellindexv1.MaxLastModifiedMs
 )
 
 // The limit of an imported write ID grows by writeIDLimitRate per microsecond. That is faster than the IDs
@@ -45,10 +46,14 @@ func ValidateSegment(segment *cellindexv1.ImportSegment) error {
 
 // ValidateVersion checks everything about an imported version that depends on no other.
 func ValidateVersion(imported *cellindexv1.ObjectVersion) error {
+	return validateVersion(imported, checkImportedTime)
+}
+
+func validateVersion(imported *cellindexv1.ObjectVersion, checkTime func(lastModifiedMs int64) error) error {
 	err := cmp.Or(
 		checkKey(imported.Key),
 		checkText("version_id", imported.VersionId, maxIdentifierSize),
-		checkImportedTime(imported.LastModifiedMs),
+		checkTime(imported.LastModifiedMs),
 		checkRange("line_number", imported.LineNumber, 0, maxLineNumber),
 		checkNotNegative("write_id", imported.WriteId),
 		checkNestedFields("extended_attributes", imported.ExtendedAttributes),
@@ -66,16 +71,21 @@ func ValidateVersion(imported *cellindexv1.ObjectVersion) error {
 		checkText("etag", imported.Etag, maxETagSize),
 		checkSize("location", len(imported.Location), 0, maxLocationSize),
 		checkAttributes(counted),
-		checkImportedParts(imported))
+		checkImportedParts(imported, checkTime))
 }
 
 func checkImportedTime(lastModifiedMs int64) error {
-	if lastModifiedMs != 0 && (lastModifiedMs < minLastModifiedMs || lastModifiedMs > maxLastModifiedMs) {
+	if !cellindexv1.IsPlausibleTime(lastModifiedMs) {
 		return newInvalidArgument(
 			"last_modified_ms is %d, expected Unix time in milliseconds, from %d (the year 1973) to %d (2100)",
 			lastModifiedMs, minLastModifiedMs, maxLastModifiedMs)
 	}
 	return nil
+}
+
+// checkClockTime accepts each time that a wall clock can have, whose nanoseconds fit in an int64.
+func checkClockTime(lastModifiedMs int64) error {
+	return checkRange("last_modified_ms", lastModifiedMs, 0, math.MaxInt64/int64(time.Millisecond))
 }
 
 func checkWriteIDLimit(writeID, wallTimeMs int64) error {
@@ -109,7 +119,7 @@ func checkMarkerHasNoContent(marker *cellindexv1.ObjectVersion) error {
 	return nil
 }
 
-func checkImportedParts(imported *cellindexv1.ObjectVersion) error {
+func checkImportedParts(imported *cellindexv1.ObjectVersion, checkTime func(lastModifiedMs int64) error) error {
 	if len(imported.Parts) == 0 {
 		return nil
 	}
@@ -124,7 +134,7 @@ func checkImportedParts(imported *cellindexv1.ObjectVersion) error {
 			checkSize("location", len(part.GetLocation()), 1, maxLocationSize),
 			checkText("checksum", part.GetChecksum(), maxChecksumSize),
 			checkNoUnknownFields(part.ProtoReflect().GetUnknown()),
-			checkImportedTime(part.GetLastModifiedMs()))
+			checkTime(part.GetLastModifiedMs()))
 		if err != nil {
 			return qualifyField("parts", i, err)
 		}

@@ -16,7 +16,14 @@ func checkPutVersion(m *cellindexv1.PutVersionRequest) error {
 	if m.Version == nil {
 		return newInvalidArgument("version is absent, expected an ObjectVersion")
 	}
-	err := ValidateVersion(m.Version)
+	checkTime := checkImportedTime
+	if m.AllowAnyTime {
+		checkTime = checkClockTime
+	}
+	if m.IsOldest && !hasImpliedWriteID(m.Version) {
+		return newInvalidArgument("is_oldest is set, expected a null version whose write_id is last_modified_ms * 1000")
+	}
+	err := validateVersion(m.Version, checkTime)
 	if err == nil && !m.AllowMissingLocations {
 		err = checkHasLocation(m.Version, "Set allow_missing_locations")
 	}
@@ -40,6 +47,8 @@ type versionPut struct {
 	key     string
 	// stored has the version ID of next.
 	latest, stored, next entry
+	// displacedNull is found if next is older than that entry, which therefore leaves nullSlot.
+	displacedNull entry
 }
 
 func (b *bucketWriter) putVersion(request *cellindexv1.PutVersionRequest) (_ *cellindexv1.Response, err error) {
@@ -131,6 +140,11 @@ func (p *versionPut) storeVersion() (err error) {
 		superseded := entry{version: p.latest.version, found: true}
 		changes = append(changes, versionChange{cause: causeSupersession, before: &p.latest, after: &superseded})
 	}
+	if p.displacedNull.found {
+		moved := p.displacedNull
+		moved.sequence = moved.writeID()
+		changes = append(changes, versionChange{cause: causeSupersession, before: &p.displacedNull, after: &moved})
+	}
 	if err := p.applyVersionChanges(p.key, changes...); err != nil {
 		return err
 	}
@@ -160,26 +174,27 @@ func (p *versionPut) assignIdentity(isRepetition bool) (err error) {
 		}
 	case requested.WriteId == 0:
 		next.sequence, err = p.deriveWriteID()
-	case hasImpliedWriteID(requested) && (!p.isVersioned() || p.precedesVersioning()):
+	case hasImpliedWriteID(requested) && !p.isVersioned(),
+		p.request.IsOldest && p.latest.found && !p.isLatestReplaced():
 		next.sequence = nullSlot
+	}
+	if err == nil && !isRepetition {
+		err = p.findDisplacedNull()
 	}
 	parsed, isSequence := parseSequence(requested.VersionId)
 	if !next.isNull && (!isSequence || parsed != next.sequence) {
 		next.importedID = requested.VersionId
 	}
-	next.isLatest = !p.latest.found || p.isLatestReplaced() || next.sequence > p.latest.sequence
+	next.isLatest = !p.latest.found || p.isLatestReplaced() ||
+		(next.sequence > p.latest.sequence && !p.displacedNull.isLatest)
 	if err != nil || isRepetition {
-		return err
-	}
-	if err := p.checkFollowsNullSlot(); err != nil {
 		return err
 	}
 	return p.checkWriteIDIsFree()
 }
 
-// checkFollowsNullSlot rejects an entry that would be newer than a null version with a higher write ID.
-// A reader of the change feed would order the two differently.
-func (p *versionPut) checkFollowsNullSlot() (err error) {
+// findDisplacedNull sets displacedNull. nullSlot is below every sequence, whatever the write ID of its entry.
+func (p *versionPut) findDisplacedNull() (err error) {
 	oldest := p.latest
 	if p.next.isNull || !oldest.found {
 		return nil
@@ -190,16 +205,20 @@ func (p *versionPut) checkFollowsNullSlot() (err error) {
 	if err != nil || !oldest.found || oldest.isNullPointer || p.next.sequence > oldest.writeID() {
 		return err
 	}
-	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
-		"version.write_id is %d, expected more than %d, that of the null version of key %s from before versioning",
-		p.next.writeID(), oldest.writeID(), quoteValue(p.key))
-}
-
-// precedesVersioning recognizes a null version that was superseded in format version 1; see hasImpliedWriteID.
-func (p *versionPut) precedesVersioning() bool {
-	requested := p.request.Version
-	return requested.NewerVersionCount > 0 && p.latest.found && !p.isLatestReplaced() &&
-		sequence(requested.WriteId) >= p.latest.sequence
+	// Format version 1 can have superseded it by an entry with a lower write ID.
+	lower, err := p.findNewestEntry(p.key, nullSlot+1, oldest.writeID()+1)
+	isOutOfOrder := lower.found || (!oldest.isLatest && p.latest.sequence <= oldest.writeID())
+	switch {
+	case err != nil, isOutOfOrder && p.isStandby():
+		return err
+	case isOutOfOrder || p.next.sequence == oldest.writeID():
+		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+			"version.write_id is %d, expected more than %d, that of the null version of key %s from before versioning",
+			p.next.writeID(), oldest.writeID(), quoteValue(p.key))
+	default:
+		p.displacedNull = oldest
+		return nil
+	}
 }
 
 // deriveWriteID orders a version without a write ID by its time, and then by arrival.
@@ -284,6 +303,9 @@ func (a *attributes) encodeFixed() []byte {
 // reserveIdentity makes the version ID of next resolve to its entry, and keeps later writes above both its IDs.
 func (p *versionPut) reserveIdentity() error {
 	reserved := p.next.sequence
+	if p.displacedNull.found {
+		reserved = p.displacedNull.writeID()
+	}
 	if parsed, isSequence := parseSequence(p.next.importedID); isSequence && parsed <= maxKeptSequence {
 		reserved = max(reserved, parsed)
 	}

@@ -111,7 +111,7 @@ func (c *comparison) compareVersionPut(t *rapid.T) {
 	}
 	isSuperseded := stored != nil && writeID < stored.getWriteID()
 	conflicts := func(other *modelEntry) bool {
-		return other != stored && (other.ordinal == writeID || (other.ordinal == 0 && writeID <= impliedWriteID))
+		return other != stored && other.getWriteID() == writeID
 	}
 	expected := accepted
 	switch {
@@ -144,6 +144,9 @@ func (c *comparison) compareVersionPut(t *rapid.T) {
 		next.ordinal = stored.ordinal
 	}
 	c.removeEntry(next.key, next.id)
+	if null := c.findEntry(next.key, "null"); null != nil && null.ordinal == 0 && writeID < impliedWriteID {
+		c.setWriteID(null, impliedWriteID)
+	}
 	c.histories[next.key] = append(c.histories[next.key], next)
 	slices.SortFunc(c.histories[next.key], func(a, b *modelEntry) int { return b.ordinal - a.ordinal })
 }

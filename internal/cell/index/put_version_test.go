@@ -91,9 +91,26 @@ func TestNullVersionOfFormatVersion1StaysTheOldest(t *testing.T) {
 	f.enableVersioning()
 	f.putVersion(newVersionPut("newer", 7, "A"))
 	oldest := newVersionPut("null", 1e15, "B")
-	oldest.Version.NewerVersionCount = 1
+	oldest.IsOldest = true
 	require.EqualValues(t, 1e15, f.putVersion(oldest).WriteId)
 	require.Equal(t, []string{"newer", "null"}, f.listVersionIDs())
+}
+
+func TestNullVersionIsOrderedByItsWriteIDInAnyOrderOfCalls(t *testing.T) {
+	ids, writeIDs := []string{"v1", "null", "v3"}, []int64{1e15 - 1000, 1e15, 1e15 + 1000}
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		f := newFixture(t)
+		for _, i := range order {
+			if ids[i] != "null" { // A first null version enters an unversioned bucket.
+				f.enableVersioning()
+			}
+			put := newVersionPut(ids[i], writeIDs[i], ids[i])
+			put.Version.NewerVersionCount = uint32(2 - i)
+			f.putVersion(put)
+		}
+		require.Equal(t, []string{"v3", "null", "v1"}, f.listVersionIDs(), "%v", order)
+		require.Empty(t, f.listGarbageLocations())
+	}
 }
 
 func TestPutVersionHasTheChecksOfAnImport(t *testing.T) {

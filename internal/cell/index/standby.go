@@ -253,7 +253,7 @@ func (b *bucketWriter) putBucketStandby(request *cellindexv1.PutBucketStandbyReq
 		return nil, cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
 			"bucket %q has writer_id %d, but if_writer_id is %d", b.name, writerID, request.IfWriterId)
 	}
-	if err := b.checkRevision("if_revision", request.IfRevision); err != nil {
+	if err := b.checkRoleRevision(request.IfRevision); err != nil {
 		return nil, err
 	}
 	if demotionCount != b.demotionCount {
@@ -272,6 +272,19 @@ func (b *bucketWriter) putBucketStandby(request *cellindexv1.PutBucketStandbyReq
 		return nil, err
 	}
 	return (&cellindexv1.PutBucketStandbyResponse{}).Envelope(), nil
+}
+
+// checkRoleRevision accepts any configuration if expected is nil. Unlike checkRevision, it covers the role.
+func (b *bucketReader) checkRoleRevision(expected *uint64) error {
+	if expected == nil {
+		return nil
+	}
+	stored, err := b.readConfiguration()
+	if err != nil || stored.Revision == *expected {
+		return err
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+		"the role of bucket %q has revision %d, but if_revision is %d", b.name, stored.Revision, *expected)
 }
 
 func answerGetBucketStandby(

@@ -84,11 +84,11 @@ func TestStandbyFreesOnlyWhatItHasReleasedAsTheOwner(t *testing.T) {
 		completed := f.executeRequest(newCompletion(f.uploadParts(parts), parts)).GetCompleteMultipartUpload()
 		openID := f.uploadParts(map[int32]string{1: "open"})
 		f.setEarlierGarbage(pb.BucketStandby_DELIVER)
+		f.executeRequest(&pb.AbortMultipartUploadRequest{Key: "k", UploadId: openID})
 		f.setEarlierGarbage(pb.BucketStandby_DROP)
 
 		f.deleteInStandby("k", sharedID)
 		f.deleteInStandby("k", completed.VersionId)
-		f.executeRequest(&pb.AbortMultipartUploadRequest{Key: "k", UploadId: openID})
 		f.requireRejection(pb.Error_INVALID_BUCKET_STATE, newPut("k", "rejected"))
 		if isPromoted {
 			f.executeRequest(newPromotion())

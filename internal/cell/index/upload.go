@@ -10,25 +10,32 @@ import (
 
 // uploadRecord is an open multipart upload.
 type uploadRecord struct {
-	sequence    sequence
+	sequence sequence
+	// role is the demotion count under which it began, or 0 for getFirstUploadRole.
+	role        uint64
 	initiatedMs int64
 	parts       totals
 	attributes  []byte
 }
 
+// roleMarker precedes the role of an upload. The sequence that otherwise has its position is never 0.
+const roleMarker = 0
+
 func (u *uploadRecord) encode(buffer []byte) []byte {
+	if u.role != 0 {
+		buffer = appendInteger(append(buffer, roleMarker), u.role)
+	}
 	buffer = appendInteger(appendInteger(buffer, u.sequence), u.initiatedMs)
 	return append(u.parts.encode(buffer), u.attributes...)
 }
 
 func decodeUpload(encoded []byte) (uploadRecord, error) {
 	d := decoder{remaining: encoded}
-	upload := uploadRecord{
-		sequence:    d.readSequence(),
-		initiatedMs: d.readInteger(),
-		parts:       d.readTotals(),
-		attributes:  d.readRemainder(),
+	upload := uploadRecord{sequence: d.readSequence()}
+	if upload.sequence == roleMarker {
+		upload.role, upload.sequence = d.readUnsigned(), d.readSequence()
 	}
+	upload.initiatedMs, upload.parts, upload.attributes = d.readInteger(), d.readTotals(), d.readRemainder()
 	return upload, d.finish("upload", encoded)
 }
 
@@ -68,14 +75,17 @@ func (b *bucketWriter) createMultipartUpload(
 	if err := b.checkIsStorable(requested.extended); err != nil {
 		return nil, err
 	}
-	upload := uploadRecord{sequence: b.allocateSequence(), initiatedMs: b.wallTimeMs, attributes: requested.encode(nil)}
+	upload := uploadRecord{
+		sequence: b.allocateSequence(), role: b.selectUploadRole(), initiatedMs: b.wallTimeMs,
+		attributes: requested.encode(nil),
+	}
 	b.writeUpload(request.Key, &upload)
 	b.addUsage(request.Key, &usage{uploadCount: 1})
 	return (&cellindexv1.CreateMultipartUploadResponse{UploadId: upload.sequence.String()}).Envelope(), nil
 }
 
 func (b *bucketWriter) uploadPart(request *cellindexv1.UploadPartRequest) (*cellindexv1.Response, error) {
-	upload, err := b.findUpload(request.Key, request.UploadId)
+	upload, err := b.findActiveUpload(request.Key, request.UploadId)
 	if err != nil {
 		return nil, err
 	}
@@ -115,8 +125,12 @@ func (b *bucketWriter) abortMultipartUpload(
 	if err := b.checkAbortConditions(request); err != nil {
 		return nil, err
 	}
+	hasHandedOverVersions, err := b.hasHandedOverVersions()
+	if err != nil {
+		return nil, err
+	}
 	b.closeUpload(request.Key, &upload)
-	b.discardParts(request.Key, upload.sequence, upload.parts)
+	b.discardParts(b.newAbortedParts([]byte(request.Key), &upload, hasHandedOverVersions))
 	return (&cellindexv1.AbortMultipartUploadResponse{}).Envelope(), nil
 }
 
@@ -138,13 +152,17 @@ func (b *bucketReader) listAbortedUploads() ([]garbageItem, error) {
 	if b.usage.uploadCount == 0 {
 		return nil, nil
 	}
+	hasHandedOverVersions, err := b.hasHandedOverVersions()
+	if err != nil {
+		return nil, err
+	}
 	bounds := b.encodeRows(uploadKeyspace)
 	var uploads []garbageItem
 	keysSize := 0
-	err := kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {
+	err = kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {
 		key, _, keyErr := decodeShiftedKey(nil, storageKey)
 		upload, err := decodeUpload(value)
-		uploads = append(uploads, garbageItem{key: key, upload: upload.sequence, records: upload.parts})
+		uploads = append(uploads, b.newAbortedParts(key, &upload, hasHandedOverVersions))
 		keysSize += len(key)
 		if keysSize > maxAbortedKeysSize {
 			return cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,

@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	grpcstatus "google.golang.org/grpc/status"
@@ -10,20 +12,47 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	cellbackup "github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 const storedMapPollInterval = 100 * time.Millisecond
 
-// RecordHandover serves an authorized and valid call of cellindexv1.BulkServiceServer. Every error is UNAVAILABLE.
+// RecordHandover serves an authorized and valid call of cellindexv1.BulkServiceServer. A refusal is
+// PRECONDITION_FAILED, and every other error UNAVAILABLE.
 func (s *Service) RecordHandover(ctx context.Context, request *cellindexv1.RecordHandoverRequest) error {
 	leader, err := s.findControlLeader(ctx, s.config.Maps.Current())
 	if err == nil {
 		_, err = leader.CommitHandover(ctx, request)
 	}
-	if err != nil {
-		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
-			"the handover of bucket %q is not recorded: %s", request.Bucket, grpcstatus.Convert(err).Message())
+	if err == nil {
+		return nil
+	}
+	reason := cellindexv1.Error_UNAVAILABLE
+	if cellindexv1.AsError(err).Reason == cellindexv1.Error_PRECONDITION_FAILED {
+		reason = cellindexv1.Error_PRECONDITION_FAILED
+	}
+	return cellindexv1.Errorf(reason,
+		"the handover of bucket %q is not recorded: %s", request.Bucket, grpcstatus.Convert(err).Message())
+}
+
+// checkMayHandOver refuses a region with a node that would ignore the handover, or that does not own its locations.
+func (o Observation) checkMayHandOver(settings *cellindexv1.RetentionSettings) error {
+	if settings.SourceBackupUrl != "" {
+		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED, "the region is a restored copy of region "+
+			"%s, which owns the locations until 'cellindex garbage resume'", settings.SourceRegionId)
+	}
+	// A cell keeps its version while one of its nodes is down.
+	isUpgraded := !slices.ContainsFunc(o.Cells, func(observed *status.CellView) bool {
+		return observed.Descriptor != nil && !observed.Descriptor.SupportsProtocol(peerpb.ProtocolV6)
+	})
+	for _, report := range o.Reports {
+		isUpgraded = isUpgraded && report.ProtocolVersion >= peerpb.ProtocolV6
+	}
+	if !isUpgraded {
+		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+			"a node or a cell has a protocol version below %d; finish the upgrade first", peerpb.ProtocolV6)
 	}
 	return nil
 }
@@ -41,6 +70,9 @@ func (s *Service) CommitHandover(ctx context.Context, request *cellindexv1.Recor
 	}
 	o, err := s.commitSettings(ctx, leadership,
 		func(o Observation, previous *cellindexv1.RetentionSettings) (*cellindexv1.RetentionSettings, error) {
+			if err := o.checkMayHandOver(previous); err != nil {
+				return nil, err
+			}
 			handovers := index.AddHandover(previous.Handovers, key, request)
 			if handovers == previous.Handovers {
 				return previous, nil
@@ -75,4 +107,27 @@ func (o Observation) waitForStoredMap(ctx context.Context, leadership Leadership
 		}
 	}
 	return nil
+}
+
+// adoptHandovers adds those that the sources of a restored region have recorded since its copy to settings.
+// It continues after an error, which means that a bucket can have another owner although settings lack its handover.
+func adoptHandovers(
+	ctx context.Context, sources []*cellindexv1.SourceBackup, settings *cellindexv1.RetentionSettings,
+) (err error) {
+	adoptFrom := func(ctx context.Context, stored *cellbackup.Region) error {
+		newest, err := stored.ReadNewestMap(ctx)
+		if err != nil {
+			return err
+		}
+		later := peerpb.ReadSettings(newest.ControlBackup()).Retention.GetHandovers()
+		settings.Handovers, err = index.MergeHandovers(settings.Handovers, later)
+		return err
+	}
+	for _, source := range sources {
+		if adoptErr := updateStore(ctx, source.Url, source.RegionId, adoptFrom); adoptErr != nil {
+			err = errors.Join(err, fmt.Errorf("region %s can have cut a bucket over since the copy: %w",
+				source.RegionId, adoptErr))
+		}
+	}
+	return err
 }

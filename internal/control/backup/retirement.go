@@ -65,7 +65,8 @@ func (o Observation) retireBackup(
 }
 
 // checkPromotion refuses to resume the garbage of a restored region whose sources may have freed its locations.
-// That would free them a second time, and retire the only backup without such locations.
+// That would free them a second time, and retire the only backup without such locations. It adds the handovers of
+// the sources to proposed.
 func (o Observation) checkPromotion(
 	ctx context.Context, current, proposed *cellindexv1.RetentionSettings, request locationcheck.Acceptance,
 ) error {
@@ -75,6 +76,10 @@ func (o Observation) checkPromotion(
 	ctx, cancel := context.WithTimeout(ctx, sourceCheckTimeout)
 	defer cancel()
 	verdict := cellbackup.CheckSources(ctx, cellbackup.ListSources(current), o.Map.RegionID())
+	if err := adoptHandovers(ctx, cellbackup.ListSources(current), proposed); err != nil &&
+		verdict.Level == locationcheck.Safe {
+		verdict = locationcheck.NewUnverified(err)
+	}
 	if err := verdict.CheckAccepted(request); err != nil {
 		return newRefusal(err.Error() + ", or restore the region again from its source's backup")
 	}

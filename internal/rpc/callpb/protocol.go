@@ -7,8 +7,8 @@ import "time"
 const Protocol = "calls"
 
 // MaxCallSize bounds the encoded size of a Call, and so the memory that decoding
-// it takes. It is several times the size of the largest valid request.
-const MaxCallSize = 8 << 20
+// it takes. It fits a PutVersion with 10,000 parts whose fields all have their largest size.
+const MaxCallSize = 15 << 20
 
 // PassedDeadline is the Call.commit_deadline of a mutation whose span time the
 // client does not know yet. The cell refuses it, and reports the time.

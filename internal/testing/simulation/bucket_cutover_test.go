@@ -89,16 +89,16 @@ func TestFormerSourceFreesNothingThatThePromotedStandbyOwns(t *testing.T) {
 	})
 }
 
-func TestVersionBelowANullVersionFromBeforeVersioningIsRejected(t *testing.T) {
+func TestVersionBelowANullVersionFromBeforeVersioningIsOlderInBothRegions(t *testing.T) {
 	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
-		p.catchUp()
 		p.putLocation("k", "null")
 		p.callSource(&pb.PutBucketVersioningRequest{Enabled: true})
-		_, err := p.Source.PutVersion(t.Context(), &pb.PutVersionRequest{
-			Account: bulkName, Bucket: bulkName, Version: &pb.ObjectVersion{Key: "k", VersionId: "late", WriteId: 7},
-		})
-		p.catchUp()
-		require.ErrorIs(t, err, pb.Error_PRECONDITION_FAILED)
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		backward := p.reverse()
+		backward.callSource(&pb.PutVersionRequest{Version: &pb.ObjectVersion{Key: "k", VersionId: "late", WriteId: 7}})
+		require.NoError(t, backward.run(t.Context(), replication.CutOver))
+		p.requireEqualBuckets()
+		require.Equal(t, "null", p.callSource(&pb.GetObjectRequest{Key: "k"}).GetGetObject().Object.VersionId)
 	})
 }
 
@@ -147,7 +147,7 @@ func TestImportCannotMakeAStandbyDifferFromItsSource(t *testing.T) {
 	})
 }
 
-func TestVersionedStandbyFollowsAnUnversionedSourceButIsNotPromoted(t *testing.T) {
+func TestFollowerReplacesTheVersionedStandbyOfAnUnversionedSource(t *testing.T) {
 	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
 		p.callSource(&pb.PutBucketVersioningRequest{Enabled: true})
 		versionID := p.putLocation("k", "versioned")
@@ -164,14 +164,11 @@ func TestVersionedStandbyFollowsAnUnversionedSourceButIsNotPromoted(t *testing.T
 		} {
 			p.callSource(step)
 			time.Sleep(3 * time.Second)
-			// The first line has the settings.
-			require.Equal(t, p.exportLines(p.Source)[1:], p.exportLines(p.Destination)[1:])
+			p.requireEqualBuckets()
 		}
 		require.ErrorIs(t, stop(), context.Canceled)
-		require.ErrorIs(t, p.run(t.Context(), replication.CutOver), replication.ErrRefused)
 		require.Empty(t, p.reverse().collectSourceGarbage())
 
-		require.NoError(t, replication.DeleteStandby(t.Context(), p.Destination, bulkName, bulkName))
 		require.NoError(t, p.run(t.Context(), replication.CutOver))
 		p.requireEqualBuckets()
 		require.ElementsMatch(t, []string{"versioned", "A", "B"}, p.collectSourceGarbage())

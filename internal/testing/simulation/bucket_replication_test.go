@@ -86,8 +86,8 @@ func (p regionPair) catchUp() {
 func (p regionPair) callSource(body pb.RequestBody) *pb.Response {
 	p.t.Helper()
 	message := body.ProtoReflect()
-	for _, name := range []protoreflect.Name{"account", "bucket"} {
-		message.Set(message.Descriptor().Fields().ByName(name), protoreflect.ValueOfString(bulkName))
+	for field, name := range map[protoreflect.Name]string{"account": p.Account, "bucket": p.Bucket} {
+		message.Set(message.Descriptor().Fields().ByName(field), protoreflect.ValueOfString(name))
 	}
 	response, err := p.Source.Do(p.t.Context(), body.Envelope())
 	require.NoError(p.t, err)
@@ -292,6 +292,8 @@ func TestStandbyFollowsARestoreAndARecoveryOfTheSource(t *testing.T) {
 			source.putETag("lost in the source")
 			p.catchUp()
 		})
+		p.requireRefusal(replication.CatchUp, "can have the only copy")
+		p.Overwrite = true
 		p.catchUp()
 	})
 }

@@ -1,13 +1,13 @@
 CutoverRecordsNoHandover:
   package: client/replication
-  original: 'return r.recordHandover(ctx, r.Source, source, r.sourceHistoryIDs)'
-  replacement: '_ = source; return nil'
+  original: 'return r.recordHandover(ctx, r.Source, source, r.checkpoint.SourceHistoryIDs)'
+  replacement: 'return nil'
   test_package: internal/testing/simulation
   tests: TestNoRecoveryMakesAFormerSourceAnOwner
 
 OverwriteRecordsNoHandover:
   package: client/replication
-  original: 'if r.Overwrite && isDestinationOwner && !r.mayDemoteDestination {'
+  original: 'if r.Overwrite && destination.BucketId != r.createdBucketID {'
   replacement: 'if false {'
   test_package: internal/testing/simulation
   tests: TestNoRecoveryUndoesTheDemotionAfterAForcedPromotion
@@ -21,8 +21,8 @@ LostDemotionOverwritesTheOwner:
 
 RecoveredSourceRepeatsItsCutover:
   package: client/replication
-  original: 'return r.checkSourceIsUnrecovered(ctx, standby)'
-  replacement: 'return nil'
+  original: 'case !containsAll(decodeCheckpoint(pair.source.Standby).DemotedHistoryIDs, pair.sourceHistoryIDs):'
+  replacement: 'case false:'
   test_package: internal/testing/simulation
   tests: TestLostPromotionIsRepeatedOnlyFromTheLaterOwner
 
@@ -142,7 +142,7 @@ ImportPassesTheCheckpoint:
 
 RepeatedCutoverPromotesARecoveredStandby:
   package: client/replication
-  original: '&& !destination.GetIsRoleUnconfirmed()'
+  original: '|| destination.GetIsRoleUnconfirmed()'
   replacement: ''
   test_package: internal/testing/simulation
   tests: TestRepeatedCutoverPromotesNoRecoveredStandbyThatHasPassedTheBucketOn

@@ -104,15 +104,15 @@ CutoverLeavesTheSourceAnOwner:
 
 ReplicatorEmptiesTheCopyOfALostSource:
   package: client/replication
-  original: 'if !r.Overwrite {'
-  replacement: 'if !r.Overwrite && !isCopy {'
+  original: 'if !r.Overwrite { if err := r.checkDestinationIsEmpty(ctx);'
+  replacement: 'if !r.Overwrite && standby == nil { if err := r.checkDestinationIsEmpty(ctx);'
   test_package: internal/testing/simulation
   tests: TestReplicatorRefusesOtherDataAndEndsAfterATakeover
 
 ReplicatorTrustsARecoveredStandby:
   package: client/replication
-  original: 'ids[i] = response.GetHistoryId()'
-  replacement: 'ids[i] = min(response.GetHistoryId(), 0)'
+  original: 'ids[i] = response.GetGetBucket().GetHistoryId()'
+  replacement: 'ids[i] = min(response.GetGetBucket().GetHistoryId(), 0)'
   test_package: internal/testing/simulation
   tests: TestRecoveryOfOnePartitionOfTheStandbyIsRepaired
 
@@ -161,4 +161,4 @@ LateVersionPassesAnOldNullVersion:
   original: '|| p.next.sequence > oldest.writeID() {'
   replacement: '|| true {'
   test_package: internal/testing/simulation
-  tests: TestVersionBelowANullVersionFromBeforeVersioningIsRejected
+  tests: TestVersionBelowANullVersionFromBeforeVersioningIsOlderInBothRegions

@@ -1,0 +1,56 @@
+package index
+
+import (
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// No other region sees an open upload, although a part can have the location of a version.
+//
+// Invariant: after a demotion, an upload neither gains a part nor completes. Its abort frees the parts only while
+// the bucket has the versions that the next owner has received, which keep FetchGarbage from delivering theirs.
+
+// selectUploadRole returns the uploadRecord.role of a new upload.
+func (b *bucketWriter) selectUploadRole() uint64 {
+	if b.protocolVersion < roleProtocolVersion {
+		return 0
+	}
+	return b.demotionCount
+}
+
+// countDemotionsSince returns how often the bucket has become a standby since upload began.
+func (r *bucketRecord) countDemotionsSince(upload *uploadRecord) uint64 {
+	role := upload.role
+	if role == 0 {
+		role = r.getFirstUploadRole()
+	}
+	return r.demotionCount - min(role, r.demotionCount)
+}
+
+// findActiveUpload is findUpload for a call that continues the upload.
+func (b *bucketReader) findActiveUpload(key, uploadID string) (uploadRecord, error) {
+	upload, err := b.findUpload(key, uploadID)
+	if err == nil && b.countDemotionsSince(&upload) > 0 {
+		return uploadRecord{}, cellindexv1.Errorf(cellindexv1.Error_NO_SUCH_UPLOAD,
+			"upload %s of key %s has ended, because bucket %q has been a standby since it began",
+			quoteValue(uploadID), quoteValue(key), b.name)
+	}
+	return upload, err
+}
+
+// hasHandedOverVersions reports whether a cutover has demoted the bucket, and no writer has claimed it since.
+func (b *bucketReader) hasHandedOverVersions() (bool, error) {
+	if !b.isStandby() {
+		return false, nil
+	}
+	stored, err := b.readConfiguration()
+	return stored.GetStandby().GetEarlierGarbage() != cellindexv1.BucketStandby_DROP, err
+}
+
+// newAbortedParts returns the garbage item for the parts of upload.
+func (r *bucketRecord) newAbortedParts(key []byte, upload *uploadRecord, hasHandedOverVersions bool) garbageItem {
+	item := garbageItem{key: key, upload: upload.sequence, records: upload.parts, generation: unownedGeneration}
+	if count := r.countDemotionsSince(upload); count == 0 || (count == 1 && hasHandedOverVersions) {
+		item.generation = r.getUploadGeneration(string(key), upload.sequence)
+	}
+	return item
+}

@@ -1,0 +1,128 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client/replication"
+)
+
+// requireRefusal expects what the command line reports with exit code 3.
+func (p regionPair) requireRefusal(mode replication.Mode, message string) {
+	p.t.Helper()
+	p.Mode = mode
+	source, destination := p.fetchSourceState(), p.reverse().fetchSourceState()
+	progress, err := replication.Run(p.t.Context(), p.Config)
+	require.ErrorIs(p.t, err, replication.ErrRefused)
+	require.ErrorContains(p.t, err, message)
+	require.False(p.t, progress.HasChanged)
+	require.True(p.t, source.EqualVT(p.fetchSourceState()) && destination.EqualVT(p.reverse().fetchSourceState()))
+}
+
+func TestRecreatedPartitionDoesNotEmptyTheStandby(t *testing.T) {
+	runWithPartition(t, laterKey, func(t *testing.T, p *partitionRoleProbe) {
+		expected, stop := p.pair.exportLines(p.pair.Destination), p.pair.follow()
+		p.pauseAutomation()
+		p.destroyAndRestart(p.WaitForVoters(p.source))
+		p.recreateCell(p.source)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, expected, p.pair.exportLines(p.pair.Destination))
+		require.ErrorIs(t, stop(), replication.ErrRefused)
+		p.pair.requireRefusal(replication.CatchUp, "can have the only copy")
+		p.pair.Overwrite = true
+		p.pair.catchUp()
+	})
+}
+
+func TestStandbyFollowsARecoveryThatHasLostNothing(t *testing.T) {
+	runWithStandby(t, func(_ *testing.T, p *cutoverProbe) {
+		p.loseWrites(func() {})
+		p.putETag("later")
+		p.pair.catchUp()
+	})
+}
+
+func TestRefusedCutoverCreatesNoDestination(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		p.reverse().callSource(&pb.DeleteBucketRequest{})
+		p.requireRefusal(replication.CutOver, "no longer has")
+	})
+}
+
+func TestRepeatedCutoverPromotesNoStandbyOfAThirdRegion(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		onward := p.reverse()
+		onward.Destination = startRegion(t, Config{Seed: 2}).NewClient(ClientHosts[1])
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		require.NoError(t, onward.run(t.Context(), replication.CutOver))
+		p.Overwrite = true
+		p.requireRefusal(replication.CutOver, "which has become one of")
+	})
+}
+
+func TestRepeatedCutoverDoesNotConfirmAForcedPromotion(t *testing.T) {
+	runWithTwoRegions(t, func(_ *testing.T, p regionPair) {
+		p.catchUp()
+		p.interruptCutoverAfterDemotion()
+		p.reverse().promoteSource()
+		p.requireRefusal(replication.CutOver, "before the cutover had copied the last writes")
+	})
+}
+
+func TestDestinationThatIsRecoveredToItsCreationIsFilledAgain(t *testing.T) {
+	t.Parallel()
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p := &cutoverProbe{restoreProbe: newRestoreProbe(newBackupRun(region))}
+		p.pair = newRegionPair(region, startRegion(t, Config{Seed: 1}), bulkName, bulkName)
+		p.pair.reverse().callSource(&pb.CreateBucketRequest{})
+		p.pair.reverse().putLocation("k", "A")
+		acknowledged := p.pair.exportLines(p.pair.Destination)
+		p.loseWrites(func() { require.NoError(t, p.pair.reverse().run(t.Context(), replication.CutOver)) })
+		p.pair.requireRefusal(replication.CatchUp, "can have the only copy")
+		require.NoError(t, p.pair.reverse().run(t.Context(), replication.CutOver))
+		require.Equal(t, acknowledged, p.pair.exportLines(p.pair.Source))
+		p.putETag("next")
+	})
+}
+
+func TestStandbyKeepsNoSettingOfADeletedSource(t *testing.T) {
+	runWithTwoRegions(t, func(_ *testing.T, p regionPair) {
+		replaceSource := func(hasObjectLock bool) {
+			p.callSource(&pb.DeleteBucketRequest{})
+			p.callSource(&pb.CreateBucketRequest{ObjectLockEnabled: hasObjectLock})
+		}
+		replaceSource(true)
+		p.catchUp()
+		replaceSource(false)
+		p.putLocation("k", "A")
+		p.catchUp()
+
+		p.Bucket = "created-in-both"
+		p.callSource(&pb.CreateBucketRequest{})
+		p.reverse().callSource(&pb.CreateBucketRequest{ObjectLockEnabled: true})
+		p.requireRefusal(replication.CatchUp, "Object Lock, which the source lacks")
+		p.reverse().putLocation("k", "B")
+		p.Overwrite = true
+		p.catchUp()
+	})
+}
+
+func TestRestoredCopyHandsOverOnlyWhatItOwns(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, p *cutoverProbe) {
+		p.setWindow(time.Hour)
+		drill := p.startDrill()
+		fromCopy := p.pair
+		fromCopy.Source = drill.NewClient(ClientHosts[0])
+		fromCopy.Destination = startRegion(t, Config{Seed: 2}).NewClient(ClientHosts[0])
+		require.ErrorContains(t, fromCopy.run(t.Context(), replication.CutOver), "is a restored copy")
+		require.True(t, fromCopy.isSourceOwner())
+
+		p.cutOver()
+		require.NoError(t, drill.promoteCopy(false))
+		require.ErrorContains(t, putKey(t.Context(), fromCopy.Source, key), "lost a demotion")
+	})
+}

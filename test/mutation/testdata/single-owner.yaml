@@ -1,0 +1,151 @@
+ClaimIgnoresTheRevision:
+  package: client/replication
+  original: ', IfRevision: state.Revision,'
+  replacement: ','
+  test_package: internal/testing/simulation
+  tests: TestDelayedOverwriteUndoesNoCutover|TestSecondCommandPromotesNoStandby
+
+OppositeOverwriteLeavesNoOwner:
+  package: client/replication
+  original: 'if destination.Standby == nil && errors.Is(err, ErrRefused) &&'
+  replacement: 'if false &&'
+  test_package: internal/testing/simulation
+  tests: TestOppositeOverwritesLeaveAnOwnerWithItsWrites
+
+UnfinishedCutoverLosesItsSource:
+  package: client/replication
+  original: 'case state.Standby.EarlierGarbage == cellindexv1.BucketStandby_WITHHOLD:'
+  replacement: 'case false:'
+  test_package: internal/testing/simulation
+  tests: TestDeletionOfTheSourceNeverReachesTheDestinationOfACutover
+
+DelayedCutoverDemotesALaterOwner:
+  package: client/replication
+  original: 'if destination.Standby.GetWriterId() != r.writerID {'
+  replacement: 'if _ = destination; false {'
+  test_package: internal/testing/simulation
+  tests: TestDelayedCutoverLeavesTheOwnerOfALaterCutback
+
+DelayedDeletionNamesNoWriter:
+  package: client/replication
+  original: 'if state.Revision == nil {'
+  replacement: 'if true {'
+  test_package: internal/testing/simulation
+  tests: TestDelayedDeletionChangesNoPromotedBucket
+
+DelayedDeletionAbortsNewUploads:
+  package: client/replication
+  original: 'current.Standby.GetWriterId() != state.Standby.WriterId {'
+  replacement: 'current == nil {'
+  test_package: internal/testing/simulation
+  tests: TestDelayedDeletionChangesNoPromotedBucket
+
+CutoverIgnoresATakeover:
+  package: client/replication
+  original: 'case isUnrecovered && !r.isReversed(pair.source):'
+  replacement: 'case isUnrecovered && r.Mode != CutOver:'
+  test_package: internal/testing/simulation
+  tests: TestCutoverEndsAfterATakeoverBeforeItsDemotion
+
+FollowerCopiesADeletedStandby:
+  package: client/replication
+  original: 'case IsCopyIncomplete(standby):'
+  replacement: 'case false:'
+  test_package: internal/testing/simulation
+  tests: TestThirdRegionKeepsItsCopyOfADeletedStandby
+
+DeletedStandbyKeepsItsFeed:
+  package: client/replication
+  original: '&cellindexv1.PutBucketChangeFeedRequest{ Account: r.Account, Bucket: r.Bucket, BucketId: r.destinationID,'
+  replacement: '&cellindexv1.PutBucketChangeFeedRequest{ Enabled: true, Account: r.Account, Bucket: r.Bucket, BucketId: r.destinationID,'
+  test_package: internal/testing/simulation
+  tests: TestThirdRegionKeepsItsCopyOfADeletedStandby
+
+StandbyFollowsALostPartition:
+  package: client/replication
+  original: 'if step.isCopied && !step.isEqual {'
+  replacement: 'if _ = step; false {'
+  test_package: internal/testing/simulation
+  tests: TestRecreatedPartitionDoesNotEmptyTheStandby
+
+RepeatedCutoverTakesAThirdRegionsStandby:
+  package: client/replication
+  original: 'case destination.GetStandby() != nil &&'
+  replacement: 'case false &&'
+  test_package: internal/testing/simulation
+  tests: TestRepeatedCutoverPromotesNoStandbyOfAThirdRegion
+
+RefusedCutoverCreatesABucket:
+  package: client/replication
+  original: 'default: return r.checkDestinationID(pair)'
+  replacement: 'default: return nil'
+  test_package: internal/testing/simulation
+  tests: TestRefusedCutoverCreatesNoDestination
+
+RecoveredDestinationCountsAsPromoted:
+  package: client/replication
+  original: '>= decodeCheckpoint(pair.source.Standby).SourceDemotionCount'
+  replacement: '>= 0'
+  test_package: internal/testing/simulation
+  tests: TestDestinationThatIsRecoveredToItsCreationIsFilledAgain
+
+StandbyKeepsDeletedSettings:
+  package: client/replication
+  original: 'hasExtraSettings(pair.destination.Configuration, pair.source.Configuration)'
+  replacement: 'false'
+  test_package: internal/testing/simulation
+  tests: TestStandbyKeepsNoSettingOfADeletedSource
+
+FailedCutoverKeepsTheSourceDemoted:
+  package: client/replication
+  original: 'return r.promoteSource(ctx, pair.source) }'
+  replacement: 'return nil }'
+  test_package: internal/testing/simulation
+  tests: TestCutoverThatCannotFinishReturnsTheSource
+
+RateLimitRestartsTheAttempt:
+  package: client/replication
+  original: 'if !isRefused ||'
+  replacement: 'if !isRefused || region == r.Source ||'
+  test_package: internal/testing/simulation
+  tests: TestCutoverFinishesUnderARateLimit
+
+DeliveredLocationEndsTheFollower:
+  package: client/replication
+  original: 'case failure.Reason == cellindexv1.Error_LOCATION_COLLECTED:'
+  replacement: 'case false:'
+  test_package: internal/testing/simulation
+  tests: TestFollowerWaitsForTheAcknowledgementOfASharedLocation
+
+ReplicatorRefusesAWrongTime:
+  package: client/replication
+  original: '!cellindexv1.HasPlausibleTimes(applied.version)'
+  replacement: 'false'
+  test_package: internal/testing/simulation
+  tests: TestVersionFromAWrongClockIsReplicated
+
+RestoredCopyHandsOver:
+  package: internal/control/backup
+  original: 'if settings.SourceBackupUrl != "" { return cellindexv1.Errorf('
+  replacement: 'if false { return cellindexv1.Errorf('
+  test_package: internal/testing/simulation
+  tests: TestRestoredCopyHandsOverOnlyWhatItOwns
+
+ResumedCopyLacksLaterHandovers:
+  package: internal/cell/index
+  original: 'append(merged.Listed, source.Listed...)'
+  replacement: 'merged.Listed[:]'
+  test_package: internal/testing/simulation
+  tests: TestRestoredCopyHandsOverOnlyWhatItOwns
+
+UploadOutlastsItsRole:
+  package: internal/cell/index
+  original: 'err == nil && b.countDemotionsSince(&upload) > 0'
+  replacement: 'false'
+  tests: TestUploadEndsWithTheRoleUnderWhichItBegan
+
+ClaimedStandbyFreesAbortedParts:
+  package: internal/cell/index
+  original: '(count == 1 && hasHandedOverVersions)'
+  replacement: 'count == 1'
+  tests: TestAbortInAStandbyFreesNoLocationOfTheNewOwner
