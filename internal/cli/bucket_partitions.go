@@ -2,13 +2,13 @@ package cli
 
 import (
 	"context"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/shell"
 	"github.com/vokara/cellindex/internal/cell/index"
 )
 
@@ -78,6 +78,14 @@ type partitionLocation struct {
 	Cell  string `json:"cell"`
 }
 
+func (l partitionList) buildTable() table {
+	rows := table{{"START", "END", "CELL"}}
+	for _, partition := range l.Partitions {
+		rows.addRow(shell.QuoteWord(partition.Start), shell.QuoteWord(partition.End), partition.Cell)
+	}
+	return rows
+}
+
 func newBucketPartitionsCommand(env *environment) *cobra.Command {
 	runCommand := func(_ context.Context, region *client.Client, address dataAddress) error {
 		if err := index.ValidateBucketName(address.account, address.bucket); err != nil {
@@ -85,19 +93,18 @@ func newBucketPartitionsCommand(env *environment) *cobra.Command {
 		}
 		routes := routing.MustParseMap(region.Map())
 		var list partitionList
-		rows := table{{"START", "END", "CELL"}}
 		for _, route := range routes.ListPartitions(routes.Hasher().Key(address.account, address.bucket)) {
 			span, cell := route.Span, route.Cell.String()
 			list.Partitions = append(list.Partitions, partitionLocation{span.StartKey, span.EndKey, cell})
-			rows.addRow(strconv.Quote(span.StartKey), strconv.Quote(span.EndKey), cell)
 		}
-		return printResult(env, list, rows.print)
+		return printResult(env, list, list.buildTable().print)
 	}
 	return &cobra.Command{
 		Use:   "partitions " + string(bucketAddress),
 		Short: "Print the key ranges of a bucket, and their cells",
 		Long: `Print each partition of a bucket according to the routing map. It has the keys
-from START up to, but not including, END. The last has an empty END.`,
+from START up to, but not including, END. The last has an empty END. Each key is
+quoted for a shell, and is a placeholder unless the certificate covers the account.`,
 		Example: "  cellindex bucket partitions acme/photos --output json",
 		Args:    cobra.ExactArgs(1),
 		RunE:    newDataRunner(env, bucketAddress, runCommand),

@@ -9,6 +9,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/shell"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
@@ -32,7 +33,9 @@ its plan, changes nothing and exits 3, unless --accept-loss-in names the new own
 				if err != nil {
 					return explainRefusal(env, "repair", err)
 				}
-				err = printResult(env, plan, func(output io.Writer) error { return printSpanRepairPlan(output, plan) })
+				err = printResult(env, plan, func(output io.Writer) error {
+					return printSpanRepairPlan(output, env.region.getID(), plan)
+				})
 				if err != nil || plan.Applied || request.DryRun {
 					return err
 				}
@@ -60,7 +63,7 @@ var repairLossesByOutcome = map[cellindexv1.SpanRecovery_Outcome]string{
 	cellindexv1.SpanRecovery_EMPTY:    "every bucket",
 }
 
-func printSpanRepairPlan(output io.Writer, plan *cellindexv1.SpanRepairPlan) error {
+func printSpanRepairPlan(output io.Writer, regionID string, plan *cellindexv1.SpanRepairPlan) error {
 	if len(plan.Spans) == 0 {
 		return printLine("No span needs a repair.")(output)
 	}
@@ -80,9 +83,10 @@ func printSpanRepairPlan(output io.Writer, plan *cellindexv1.SpanRepairPlan) err
 	if plan.Applied {
 		return printSections(output, []table{rows, {{"The spans are repaired."}}})
 	}
-	nextCommand := "  cellindex cell repair-spans"
+	var flags []string
 	if len(plan.LossyOwners) > 0 {
-		nextCommand += " --accept-loss-in=" + strings.Join(plan.LossyOwners, ",")
+		flags = append(flags, "--accept-loss-in="+strings.Join(plan.LossyOwners, ","))
 	}
+	nextCommand := "  " + shell.FormatCommand(regionID, "cell repair-spans", nil, flags...)
 	return printSections(output, []table{rows, {{"To proceed:"}, {nextCommand}}})
 }

@@ -15,6 +15,8 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/shell"
+	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/control/bootstrap"
 )
 
@@ -89,7 +91,7 @@ command prints what it would restore and what to check, and exits 3.`,
 			if len(problems) == 0 {
 				return nil
 			}
-			return fmt.Errorf("the region is restored and serves, but %s", strings.Join(problems, "; "))
+			return fmt.Errorf("the region is restored and serves, but %s", strings.Join(problems, "\nand "))
 		},
 	}
 	flags := command.Flags()
@@ -128,9 +130,9 @@ func acknowledgeRestore(ctx context.Context, env *environment, regionID string) 
 func listRestoreProblems(region *cellindexv1.InitializeRegionResponse) []string {
 	problems := slices.Clone(region.UnacceptedLosses)
 	for _, restore := range region.UnfinishedRestores {
-		problems = append(problems, fmt.Sprintf("its backup ends within a restore of %s/%s, which mixes two states. "+
-			"Before 'garbage resume', run 'cellindex bucket restore %[1]s/%[2]s --time %[3]s --confirm'",
-			restore.Account, restore.Bucket, restore.Time.AsTime().Format(time.RFC3339Nano)))
+		problems = append(problems, fmt.Sprintf(
+			"its backup ends within a restore of %s, which mixes two states. Before 'garbage resume', run: %s",
+			shell.QuoteWord(restore.Account+"/"+restore.Bucket), backup.FormatRestoreCommand(region.RegionId, restore)))
 	}
 	return problems
 }

@@ -16,13 +16,14 @@ import (
 
 func TestInitPrintsTheCommandThatFinishesABucketRestore(t *testing.T) {
 	problems := listRestoreProblems(&cellindexv1.InitializeRegionResponse{
+		RegionId: "east",
 		UnfinishedRestores: []*cellindexv1.RestoreBucketRequest{
 			{Account: "acme", Bucket: "photos", Time: timestamppb.New(time.Unix(1_800_000_000, 1))},
 		},
 	})
 	require.Len(t, problems, 1)
 	require.Contains(t, problems[0],
-		"'cellindex bucket restore acme/photos --time 2027-01-15T08:00:00.000000001Z --confirm'")
+		"cellindex bucket restore acme/photos --time 2027-01-15T08:00:00.000000001Z --confirm --region-id east")
 }
 
 // listenWithoutAnswering returns the address of a listener that closes each connection.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/shell"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
@@ -61,7 +62,7 @@ func buildMoveTable(moves ...*cellindexv1.Move) table {
 			subject = move.Account + "/" + move.Bucket
 		}
 		if start, end := move.Span.GetStartKey(), move.Span.GetEndKey(); start != "" || end != "" {
-			subject += fmt.Sprintf(" %q..%q", start, end)
+			subject += " " + shell.QuoteWords(start, "..", end)
 		}
 		if move.EndTime != nil {
 			endTime = move.EndTime.AsTime()

@@ -19,7 +19,7 @@ func newObjectDeleteCommand(env *environment) *cobra.Command {
 		}
 		effect := "Deleted "
 		if request.VersionId != "" {
-			effect = "Deleted version " + request.VersionId + " of "
+			effect = "Deleted version " + escapeText(request.VersionId) + " of "
 		} else if response.DeleteMarker {
 			effect = "Added delete marker " + response.VersionId + " to "
 		}

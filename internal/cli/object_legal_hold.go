@@ -19,7 +19,7 @@ func newObjectLegalHoldCommand(env *environment) *cobra.Command {
 			return err
 		}
 		return printResult(env, response, printLine(fmt.Sprintf("The legal hold of version %s of %s is %s.",
-			response.VersionId, escapeText(address.key), state)))
+			escapeText(response.VersionId), escapeText(address.key), state)))
 	}
 	command := &cobra.Command{
 		Use:   "legal-hold " + string(objectAddress) + " (on | off)",

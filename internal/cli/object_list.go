@@ -39,7 +39,7 @@ func newObjectListCommand(env *environment) *cobra.Command {
 		output := bufio.NewWriterSize(env.stdout, 64<<10)
 		var printer listingPrinter = &listingTable{output: output, includeVersions: listing.includeVersions}
 		if env.outputFormat == "json" {
-			printer = &listingJSON{output: output, includeVersions: listing.includeVersions}
+			printer = &listingJSON{output: terminalWriter{output}, includeVersions: listing.includeVersions}
 		}
 		return cmp.Or(listing.printPages(ctx, cmp.Or(int(maxKeys), math.MaxInt), printer), output.Flush())
 	}

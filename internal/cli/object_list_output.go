@@ -32,7 +32,7 @@ type listingRow struct {
 
 func (t *listingTable) printRow(row listingRow) {
 	if t.includeVersions {
-		fmt.Fprintf(t.output, "%-16s  %-10s  ", row.versionID, row.state)
+		fmt.Fprintf(t.output, "%-16s  %-10s  ", escapeText(row.versionID), row.state)
 	}
 	fmt.Fprintf(
 		t.output,

@@ -23,7 +23,7 @@ func newObjectRetentionCommand(env *environment) *cobra.Command {
 		}
 		retention := &cellindexv1.ObjectRetention{Mode: request.Mode, RetainUntilMs: request.RetainUntilMs}
 		return printResult(env, response, printLine(fmt.Sprintf("The retention of version %s of %s is %s.",
-			response.VersionId, escapeText(address.key), formatObjectRetention(retention))))
+			escapeText(response.VersionId), escapeText(address.key), formatObjectRetention(retention))))
 	}
 	command := &cobra.Command{
 		Use:   "retention " + string(objectAddress),

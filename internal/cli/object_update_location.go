@@ -17,7 +17,7 @@ func newObjectUpdateLocationCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		summary := "Updated version " + response.VersionId + " of " + escapeText(address.key) + "."
+		summary := "Updated version " + escapeText(response.VersionId) + " of " + escapeText(address.key) + "."
 		return printResult(env, response, printLine(summary))
 	}
 	command := &cobra.Command{

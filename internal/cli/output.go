@@ -18,9 +18,9 @@ import (
 func printResult[T any](env *environment, result T, printTable func(output io.Writer) error) error {
 	env.hasResult = true
 	if env.outputFormat != "json" {
-		return printTable(env.stdout)
+		return printTable(terminalWriter{env.stdout})
 	}
-	encoder := json.NewEncoder(env.stdout)
+	encoder := json.NewEncoder(terminalWriter{env.stdout})
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false)
 	message, isMessage := any(result).(proto.Message)

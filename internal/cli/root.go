@@ -25,6 +25,7 @@ func Main() int {
 
 // Run runs one command and returns its exit code.
 func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	stderr = terminalWriter{stderr}
 	env := &environment{stdout: stdout, stderr: stderr}
 	root := newRootCommand(env)
 	root.SetArgs(arguments)

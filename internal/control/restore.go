@@ -70,7 +70,7 @@ func (s BackupService) RestoreCell(
 }
 
 func newUnrestorableRefusal(id routing.CellID, reason string) error {
-	return newRefusal(fmt.Sprintf("%s; 'cellindex cell recreate %v' starts it without its data", reason, id), nil)
+	return newRefusal(fmt.Sprintf("%s; 'cellindex cell recreate' starts %v without its data", reason, id), nil)
 }
 
 func (c *cellRestoration) openBackup(ctx context.Context, l *leader) (*cellbackup.Region, error) {

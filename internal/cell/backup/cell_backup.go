@@ -22,6 +22,7 @@ type CellBackup struct {
 	forks, Holds Directory
 	// layout1Log holds the segments of layout1Writer.
 	layout1Log Directory
+	regionID   string
 }
 
 // OpenCell performs no I/O.
@@ -29,6 +30,7 @@ func (r *Region) OpenCell(id routing.CellID) CellBackup {
 	root := r.Root.openSubdirectory(id.String())
 	return CellBackup{
 		Cell:         id,
+		regionID:     r.id,
 		Snapshots:    root.openSubdirectory("snapshots"),
 		Files:        root.openSubdirectory("files"),
 		volumes:      root.openSubdirectory("segments"),

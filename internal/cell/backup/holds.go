@@ -12,6 +12,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/shell"
 )
 
 // A bucket restore that has begun can always finish. Its bucket withholds its garbage, and a hold in the
@@ -77,12 +78,22 @@ func (b CellBackup) checkHolds(ctx context.Context, expiryTime time.Time) error 
 	if err := b.Holds.readMessage(ctx, holds[0].String(), &request); err != nil {
 		return err
 	}
-	return NewUnfinishedRestoreError(&request)
+	return b.NewUnfinishedRestoreError(&request)
 }
 
 // NewUnfinishedRestoreError names the command that repeats request.
+func (b CellBackup) NewUnfinishedRestoreError(request *cellindexv1.RestoreBucketRequest) error {
+	return fmt.Errorf("an unfinished restore keeps the backup from expiring; unless it still runs, repeat it, "+
+		"or restore a later time if this command is refused: %s", FormatRestoreCommand(b.regionID, request))
+}
+
+// NewUnfinishedRestoreError is the method of CellBackup without a region.
 func NewUnfinishedRestoreError(request *cellindexv1.RestoreBucketRequest) error {
-	return fmt.Errorf("an unfinished restore keeps the backup from expiring; unless it still runs, repeat "+
-		"'cellindex bucket restore %s/%s --time %s --confirm', or restore a later time if that is refused",
-		request.Account, request.Bucket, FormatTime(request.Time.AsTime()))
+	return CellBackup{}.NewUnfinishedRestoreError(request)
+}
+
+// FormatRestoreCommand returns the command line that repeats request.
+func FormatRestoreCommand(regionID string, request *cellindexv1.RestoreBucketRequest) string {
+	return shell.FormatCommand(regionID, "bucket restore", []string{request.Account + "/" + request.Bucket},
+		"--time", FormatTime(request.Time.AsTime()), "--confirm")
 }

@@ -49,12 +49,21 @@ func newNoSuchBucket(account, bucket string) error {
 	)
 }
 
+// quoteVersionID quotes only an imported ID that could break a line or control a terminal.
+func quoteVersionID(id string) string {
+	if strings.ContainsFunc(id, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return quoteValue(id)
+	}
+	return id
+}
+
 func newNoSuchKey(key string) error {
 	return cellindexv1.NewError(cellindexv1.Error_NO_SUCH_KEY, "key "+quoteValue(key)+" does not exist")
 }
 
 func newNoSuchVersion(key, versionID string) error {
-	return cellindexv1.Errorf(cellindexv1.Error_NO_SUCH_VERSION, "key %s has no version %s", quoteValue(key), versionID)
+	return cellindexv1.Errorf(cellindexv1.Error_NO_SUCH_VERSION,
+		"key %s has no version %s", quoteValue(key), quoteVersionID(versionID))
 }
 
 func newNoSuchUpload(key, uploadID string) error {
@@ -68,7 +77,8 @@ func newNoSuchUpload(key, uploadID string) error {
 
 func newDeleteMarkerError(reason cellindexv1.Error_Reason, key string, marker *version) error {
 	versionID := marker.formatID()
-	rejection := cellindexv1.NewError(reason, "version "+versionID+" of key "+quoteValue(key)+" is a delete marker")
+	rejection := cellindexv1.NewError(reason,
+		"version "+quoteVersionID(versionID)+" of key "+quoteValue(key)+" is a delete marker")
 	rejection.DeleteMarker, rejection.VersionId = true, versionID
 	return rejection
 }

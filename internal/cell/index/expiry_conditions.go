@@ -72,7 +72,7 @@ func (b *bucketWriter) checkExpiryConditions(key string, target *entry, conditio
 	if conditions.GetIfNoncurrent() && target.isLatest {
 		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
 			"version %s is the latest of key %s, but if_noncurrent is set",
-			quoteValue(target.formatID()), quoteValue(key))
+			quoteVersionID(target.formatID()), quoteValue(key))
 	}
 	if conditions.GetIfOnlyEntry() {
 		if err := b.checkIsOnlyEntry(key, target); err != nil {
@@ -89,7 +89,8 @@ func (b *bucketWriter) checkIsOnlyEntry(key string, target *entry) error {
 		}
 	}
 	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
-		"key %s has an entry besides %s, but if_only_entry is set", quoteValue(key), quoteValue(target.formatID()))
+		"key %s has an entry besides %s, but if_only_entry is set",
+		quoteValue(key), quoteVersionID(target.formatID()))
 }
 
 // checkNewerEntries relies on the write ID of every entry but a key's oldest being its sequence.

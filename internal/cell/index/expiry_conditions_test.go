@@ -161,3 +161,12 @@ func TestPageAfterANullEntryRepeatsNoEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestRejectionQuotesAVersionIDThatCouldBreakALine(t *testing.T) {
+	const id = "a\nb"
+	for _, err := range []error{
+		newNoSuchVersion("k", id), newDeleteMarkerError(pb.Error_METHOD_NOT_ALLOWED, "k", &version{importedID: id}),
+	} {
+		require.Contains(t, err.Error(), `"a\nb"`)
+	}
+}

@@ -217,7 +217,7 @@ func (b *bucketReader) exportParts(source *version, exported *cellindexv1.Object
 	})
 	if err == nil && int64(len(exported.Parts)) != source.partCount {
 		err = fmt.Errorf("version %q of key %s has %d parts, expected %d",
-			exported.VersionId, quoteValue(exported.Key), len(exported.Parts), source.partCount)
+			quoteVersionID(exported.VersionId), quoteValue(exported.Key), len(exported.Parts), source.partCount)
 	}
 	return err
 }

@@ -81,7 +81,7 @@ func (c *versionChange) checkLock(key string, clocks VoterClocks) error {
 		}
 	} else if before.extended.GetLegalHold() {
 		return cellindexv1.Errorf(cellindexv1.Error_OBJECT_LOCKED,
-			"version %s of key %s has a legal hold", c.before.formatID(), quoteValue(key))
+			"version %s of key %s has a legal hold", quoteVersionID(c.before.formatID()), quoteValue(key))
 	}
 	if retention == nil || (retention.Mode == cellindexv1.ObjectRetention_GOVERNANCE && c.bypassesGovernance) {
 		return nil
@@ -95,7 +95,7 @@ func (c *versionChange) checkLock(key string, clocks VoterClocks) error {
 		return ErrNeedsClocks
 	default:
 		return cellindexv1.Errorf(cellindexv1.Error_OBJECT_LOCKED, "version %s of key %s has a %v retention until %s",
-			c.before.formatID(), quoteValue(key), retention.Mode,
+			quoteVersionID(c.before.formatID()), quoteValue(key), retention.Mode,
 			time.UnixMilli(retention.RetainUntilMs).UTC().Format(time.RFC3339Nano))
 	}
 }

@@ -83,7 +83,7 @@ func (b *bucketReader) findExpectedLocation(
 	if err == nil && part == nil && !bytes.Equal(target.location, request.ExpectedLocation) {
 		err = cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
 			"version %s of key %s does not have expected_location %s",
-			target.formatID(), quoteValue(request.Key), quoteValue(string(request.ExpectedLocation)))
+			quoteVersionID(target.formatID()), quoteValue(request.Key), quoteValue(string(request.ExpectedLocation)))
 	}
 	return target, part, err
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/shell"
 )
 
 // The states of an Activity that has not ended.
@@ -67,7 +68,7 @@ func DescribeOperation(operation *cellindexv1.Operation) Activity {
 		activity.Subject += operation.Account + "/" + operation.Bucket
 	}
 	if operation.Boundary != "" {
-		activity.Subject += fmt.Sprintf(" at %q", operation.Boundary)
+		activity.Subject += " at " + shell.QuoteWord(operation.Boundary)
 	}
 	if operation.Reason != "" {
 		activity.Subject += " (" + operation.Reason + ")"

@@ -9,6 +9,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/shell"
+	cellbackup "github.com/vokara/cellindex/internal/cell/backup"
 )
 
 const (
@@ -22,14 +24,14 @@ const (
 
 // findBackupProblems reports the most serious problem of each cell's backup, each stopped restore, and
 // held garbage.
-func findBackupProblems(cells []*CellView, reports Reports) (problems []*cellindexv1.Problem) {
+func findBackupProblems(regionID string, cells []*CellView, reports Reports) (problems []*cellindexv1.Problem) {
 	addProblem := func(code, subject, message string) {
 		problems = append(problems, newProblem(degraded, code, subject, message))
 	}
 	for _, cell := range cells {
 		backup, name := cell.Leader.GetCell().GetBackup(), cell.Status.Id
 		for _, restore := range cell.Leader.GetCell().GetStoppedRestores() {
-			addProblem("restore_unfinished", name, describeStoppedRestore(restore))
+			addProblem("restore_unfinished", name, DescribeStoppedRestore(regionID, restore))
 		}
 		maxLag := max(maxBackupLag, 3*cell.Leader.GetCell().GetRetention().GetUploadInterval().AsDuration())
 		switch lag := backup.GetLag().AsDuration(); {
@@ -68,8 +70,9 @@ func findGarbageProblems(cells []*CellView) []*cellindexv1.Problem {
 	return []*cellindexv1.Problem{newProblem(degraded, "garbage_held", holding[0].Status.Id, message)}
 }
 
-func describeStoppedRestore(restore *cellindexv1.RestoreBucketRequest) string {
-	return fmt.Sprintf("an unfinished restore has left %s/%s with a mix of two states; run 'cellindex bucket restore "+
-		"%[1]s/%[2]s --time %[3]s --confirm'. If that is refused, restore a time that 'cellindex backup status' shows",
-		restore.Account, restore.Bucket, restore.Time.AsTime().Format(time.RFC3339Nano))
+// DescribeStoppedRestore ends with the command that finishes restore.
+func DescribeStoppedRestore(regionID string, restore *cellindexv1.RestoreBucketRequest) string {
+	return fmt.Sprintf("an unfinished restore has left %s with a mix of two states; restore a time that "+
+		"'cellindex backup status' shows if this command is refused: %s",
+		shell.QuoteWord(restore.Account+"/"+restore.Bucket), cellbackup.FormatRestoreCommand(regionID, restore))
 }

@@ -47,7 +47,7 @@ func findProblems(
 		findClientProblems(reports, nodes),
 		findCallProblems(cells, resultsByCell),
 		findReplicaProblems(routingMap, cells),
-		findBackupProblems(cells, reports),
+		findBackupProblems(routingMap.RegionID(), cells, reports),
 		findMajorityProblems(topology, cells),
 		findIsolationProblems(routingMap, &state, cells),
 		findBucketProblems(&state))
