@@ -1,5 +1,11 @@
 package control
 
+import (
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/replica/membership"
+)
+
 const (
 	// maxCopiesPerNode limits the replicas that a node receives. The cell chooses the sender.
 	maxCopiesPerNode = 2
@@ -33,26 +39,34 @@ func (r *region) newCopyBudget() *copyBudget {
 		if !cell.Status.Serving {
 			continue
 		}
-		if replacement := cell.Descriptor.Replacement; replacement != nil {
-			// The stuck rebuilds of one failed disk would otherwise leave no budget to replace them.
-			node := cell.Descriptor.FindMember(replacement.NewReplicaId).GetNode()
-			if !r.failures.hasStuckLearner(cell, node) {
-				budget.chargeCopy(node)
+		for _, member := range cell.Status.Replicas {
+			if r.isCopying(cell, member) {
+				budget.chargeCopy(member.Node)
 			}
-			continue
-		}
-		for _, learner := range cell.Status.Learners {
-			budget.chargeCopy(learner)
 		}
 	}
 	return budget
+}
+
+// isCopying reports whether member is a new replica that advances. One that is stalled, or that
+// has caught up and awaits the end of a reservation, would otherwise keep every other copy waiting.
+func (r *region) isCopying(cell *status.CellView, member *cellindexv1.CellReplicaStatus) bool {
+	isNew := !member.Voter
+	if replacement := cell.Descriptor.Replacement; replacement != nil {
+		isNew = member.Id == replacement.NewReplicaId
+	}
+	awaitsRelease := member.Healthy && membership.HasPermit(cell.Descriptor, member.Node)
+	return isNew && !awaitsRelease && r.failures.explainStalledCopy(cell, member) == ""
 }
 
 func (b *copyBudget) isExhausted() bool { return b.runningCount >= b.limit }
 
 func (b *copyBudget) canReceive(node string) bool { return b.receiveCounts[node] < maxCopiesPerNode }
 
+// chargeCopy counts only what destination can receive at once. Its cells can begin any number of rebuilds.
 func (b *copyBudget) chargeCopy(destination string) {
-	b.runningCount++
+	if b.canReceive(destination) {
+		b.runningCount++
+	}
 	b.receiveCounts[destination]++
 }

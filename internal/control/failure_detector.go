@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -21,6 +22,10 @@ const (
 	stuckLearnerTimeout = 30 * time.Second
 	// For destinationPenaltyPeriod after it had a stuck learner, a node is the last choice for a copy.
 	destinationPenaltyPeriod = 30 * time.Minute
+	// After stalledCopyTimeout without progress, a copy holds no slot of the copyBudget.
+	stalledCopyTimeout = 2 * time.Minute
+	// Beyond maxCopySizeFactor times the size of its cell, the data that a copy receives is repetition and no progress.
+	maxCopySizeFactor = 4
 )
 
 // failureDetector measures how long each failure has lasted without interruption.
@@ -33,8 +38,10 @@ type failureDetector struct {
 	// hasLostZone and updateTime are of the latest observation.
 	hasLostZone bool
 	updateTime  time.Time
-	// unhealthySince covers the members of serving cells.
+	// unhealthySince covers the members of serving cells. It restarts whenever a member's snapshot advances.
 	unhealthySince map[memberKey]time.Time
+	// snapshotBytes has what each member of unhealthySince has received.
+	snapshotBytes map[memberKey]uint64
 	// lastUnreachableAt covers the nodes that hold a replica.
 	lastUnreachableAt map[string]time.Time
 	// fullSince covers the nodes that hold a replica and have a full disk.
@@ -57,6 +64,7 @@ func (d *failureDetector) update(
 	*d = failureDetector{
 		unreachableSince:  map[string]time.Time{},
 		unhealthySince:    map[memberKey]time.Time{},
+		snapshotBytes:     map[memberKey]uint64{},
 		lastUnreachableAt: map[string]time.Time{},
 		fullSince:         map[string]time.Time{},
 		lastZoneLossAt:    map[string]time.Time{},
@@ -76,10 +84,34 @@ func (d *failureDetector) update(
 			key := memberKey{cell.ID, member.Id}
 			if !member.Healthy && cell.Status.Serving && !isReplicating(cell, member) && !sharesSlowness(cell, member) {
 				d.unhealthySince[key] = cmp.Or(previous.unhealthySince[key], now)
+				received := cell.Replicas[member.Node].GetStatus().GetCounters().GetSnapshotBytesReceived()
+				d.snapshotBytes[key] = received
+				if received > previous.snapshotBytes[key] && received <= maxCopySizeFactor*cell.Status.DiskBytes {
+					d.unhealthySince[key] = now
+				}
 			}
 		}
 	}
+	d.penalizeStalledDestinations(cells, reports)
 	d.updateZones(&previous, routingMap)
+}
+
+// penalizeStalledDestinations treats a reachable node on which every copy is stalled like one with a stuck learner.
+func (d *failureDetector) penalizeStalledDestinations(cells []*status.CellView, reports status.Reports) {
+	hasProgress := map[string]bool{}
+	for _, cell := range cells {
+		for _, member := range cell.Status.Replicas {
+			if !member.Voter && reports[member.Node] != nil {
+				isStalled := d.isUnhealthyFor(cell, member, stalledCopyTimeout)
+				hasProgress[member.Node] = hasProgress[member.Node] || !isStalled
+			}
+		}
+	}
+	for node, isAdvancing := range hasProgress {
+		if !isAdvancing {
+			d.lastStuckLearnerAt[node] = d.updateTime
+		}
+	}
 }
 
 // updateZones finds the lost zones: those in which several, and most, of the nodes with replicas are unreachable.
@@ -142,6 +174,19 @@ func (d *failureDetector) updateLearners(previous *failureDetector, cells []*sta
 func (d *failureDetector) hasStuckLearner(cell *status.CellView, node string) bool {
 	silentSince, isSilent := d.silentLearnerSince[cellNode{cell.ID, node}]
 	return isSilent && time.Since(silentSince) >= stuckLearnerTimeout
+}
+
+// explainStalledCopy returns why the learner of a serving cell makes no progress, or "".
+func (d *failureDetector) explainStalledCopy(cell *status.CellView, learner *cellindexv1.CellReplicaStatus) string {
+	switch {
+	case cell.IsUnreachable(learner):
+		return "the node is unreachable"
+	case d.hasStuckLearner(cell, learner.Node):
+		return "the replica does not answer its leader"
+	case d.isUnhealthyFor(cell, learner, stalledCopyTimeout):
+		return fmt.Sprintf("the replica has neither received new data nor caught up for over %v", stalledCopyTimeout)
+	}
+	return ""
 }
 
 // listPenalizedNodes returns the sorted nodes that are the last choice for a copy.

@@ -57,6 +57,8 @@ type topology struct {
 	zoneCount int
 	// replicaCount defaults to 3, and replicasPerDisk to more than any test needs.
 	replicaCount, replicasPerDisk int
+	// replicaBytes defaults to 1.
+	replicaBytes uint64
 	// copyDuration defaults to testCopyDuration.
 	copyDuration time.Duration
 	// The last strongNodeCount nodes have four times the cores of machine.
@@ -114,8 +116,8 @@ func runInRegion(t *testing.T, shape topology, test func(*testing.T, *testRegion
 			CopyDuration: cmp.Or(
 				shape.copyDuration, testCopyDuration,
 			),
-			ReplicaBytes: 1,
-			DiskBytes:    uint64(cmp.Or(shape.replicasPerDisk, 1000)),
+			ReplicaBytes: max(shape.replicaBytes, 1),
+			DiskBytes:    max(shape.replicaBytes, 1) * uint64(cmp.Or(shape.replicasPerDisk, 1000)),
 		})
 		defer r.Close()
 		defer func() { r.stopLeader() }()

@@ -8,7 +8,7 @@ import (
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
-// pendingReplacement is the next replacement that a cell requires.
+// pendingReplacement is a replacement that a cell requires.
 type pendingReplacement struct {
 	cell *status.CellView
 	// old is nil if the cell has too few members.
@@ -17,12 +17,6 @@ type pendingReplacement struct {
 
 func (n pendingReplacement) isRepair() bool { return !n.old.GetHealthy() }
 
-// waitsForReplacement is false if n gives the cell's running replacement another destination.
-func (n pendingReplacement) waitsForReplacement() bool {
-	running := n.cell.Descriptor.Replacement
-	return running != nil && running.NewReplicaId != n.old.GetId()
-}
-
 func (n pendingReplacement) describeReason() string {
 	if n.isRepair() {
 		return "repair"
@@ -30,61 +24,73 @@ func (n pendingReplacement) describeReason() string {
 	return "drain"
 }
 
-// listPendingReplacements returns at most one replacement per cell, the cells at most risk first.
-func (r *replacer) listPendingReplacements(reserved reservations) (pending []pendingReplacement) {
+// listPendingReplacements returns the replacements of each cell that requires any, the cells at most risk first.
+// Whatever a cell has just refused goes last, so that it takes the turn of nothing else.
+func (r *replacer) listPendingReplacements(reserved reservations) (byCell [][]pendingReplacement) {
+	compareRefusals := func(a, b pendingReplacement) int {
+		return r.refusals[newRepairKey(a)].time.Compare(r.refusals[newRepairKey(b)].time)
+	}
 	for _, cell := range r.cells {
-		if next, found := r.findPendingReplacement(cell, reserved); found {
-			pending = append(pending, next)
+		if pending := r.listCellReplacements(cell, reserved); len(pending) > 0 {
+			slices.SortStableFunc(pending, compareRefusals)
+			byCell = append(byCell, pending)
 		}
 	}
-	slices.SortStableFunc(pending, func(a, b pendingReplacement) int {
-		return cmp.Compare(a.cell.CountSpareVoters(), b.cell.CountSpareVoters())
+	slices.SortStableFunc(byCell, func(a, b []pendingReplacement) int {
+		return cmp.Or(compareRefusals(a[0], b[0]), a[0].cell.CountSpareVoters()-b[0].cell.CountSpareVoters())
 	})
-	return pending
+	return byCell
 }
 
-func (r *replacer) findPendingReplacement(
-	cell *status.CellView, reserved reservations,
-) (next pendingReplacement, found bool) {
-	if learner := r.findStuckRebuild(cell, reserved); learner != nil {
-		return pendingReplacement{cell, learner}, true
+// listCellReplacements returns the most urgent first.
+func (r *replacer) listCellReplacements(cell *status.CellView, reserved reservations) []pendingReplacement {
+	var urgent, followers, leaders []pendingReplacement
+	stuckRebuild := r.findStuckRebuild(cell, reserved)
+	if stuckRebuild != nil {
+		urgent = append(urgent, pendingReplacement{cell, stuckRebuild})
 	}
 	// Learners count, or every round of their copy would add another one.
 	if len(listFinalNodes(cell)) < int(r.state.ReplicaCount) {
-		return pendingReplacement{cell: cell}, true
+		urgent = append(urgent, pendingReplacement{cell: cell})
 	}
 	for _, member := range cell.Status.Replicas {
-		// cancelIfObsolete is responsible for the learner of a replacement.
-		if member.Id == cell.Descriptor.GetReplacement().GetNewReplicaId() {
-			continue
-		}
-		if !containsSorted(r.state.ExcludedNodes, member.Node) &&
-			!r.failures.hasFailed(cell, member, r.state.Automation.RepairDelay.AsDuration()) {
-			continue
-		}
-		if reserved.explainUnavailable(member) != "" {
-			return pendingReplacement{cell, member}, true
-		}
-		// The leader goes last, so that leadership moves only once.
-		if !found || next.old.Node == cell.Status.Leader {
-			next, found = pendingReplacement{cell, member}, true
+		next := pendingReplacement{cell, member}
+		switch {
+		case member.Id == cell.Descriptor.GetReplacement().GetNewReplicaId():
+			// cancelIfObsolete is responsible for the learner of a replacement.
+		case member.Node == stuckRebuild.GetNode():
+		case !containsSorted(r.state.ExcludedNodes, member.Node) &&
+			!r.failures.hasFailed(cell, member, r.state.Automation.RepairDelay.AsDuration()):
+		case reserved.explainUnavailable(member) != "":
+			urgent = append(urgent, next)
+		case member.Node == cell.Status.Leader: // It goes last, so that leadership moves only once.
+			leaders = append(leaders, next)
+		default:
+			followers = append(followers, next)
 		}
 	}
-	return next, found
+	return slices.Concat(urgent, followers, leaders)
 }
 
 // findStuckRebuild returns the learner of a rebuild in place that must continue on another node,
 // or nil. A cancellation would not help, because the cell would order the rebuild again.
 func (r *replacer) findStuckRebuild(cell *status.CellView, reserved reservations) *cellindexv1.CellReplicaStatus {
 	learner := findReplacementLearner(cell)
-	if learner == nil || learner.Node != findLeavingNode(cell) || !r.failures.hasStuckLearner(cell, learner.Node) {
+	if learner == nil || learner.Node != findLeavingNode(cell) || !cell.Status.Serving {
 		return nil
 	}
-	if reserved[learner.Node] != nil && !containsSorted(r.state.ExcludedNodes, learner.Node) &&
-		!r.failures.isUnhealthyFor(cell, learner, extendedRepairDelay) {
-		return nil
+	isLeaving, isReserved := containsSorted(r.state.ExcludedNodes, learner.Node), reserved[learner.Node] != nil
+	isStuck := r.failures.hasStuckLearner(cell, learner.Node)
+	switch {
+	case isLeaving:
+		isStuck = isReserved || r.failures.explainStalledCopy(cell, learner) != ""
+	case isReserved:
+		isStuck = isStuck && r.failures.isUnhealthyFor(cell, learner, extendedRepairDelay)
 	}
-	return learner
+	if isStuck {
+		return learner
+	}
+	return nil
 }
 
 // findReplacementLearner returns nil unless cell has a replacement whose new member does not vote yet.

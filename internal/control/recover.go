@@ -156,9 +156,9 @@ func (r *region) checkRecovery(ctx context.Context) (unreachableNodes []*cellind
 	}
 	// Two sides of a partition must not both create a control cell.
 	if count, total := r.countRecoveryQuorum(slices.Collect(maps.Keys(r.reports))); count <= total/2 {
-		return nil, newRefusal(
-			fmt.Sprintf("%d of the %d other nodes are reachable, expected more than half", count, total), nil,
-		)
+		return nil, newRefusal(fmt.Sprintf("%d of the %d other nodes are reachable, expected more than half: "+
+			"use an endpoint that reaches them, or start lost and drained nodes at their addresses, "+
+			"with empty data directories", count, total), nil)
 	}
 	for _, name := range controlCell.Status.Voters {
 		if node, found := r.routingMap.Node(name); found && r.reports[name] == nil {

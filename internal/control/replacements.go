@@ -1,12 +1,16 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 	"strings"
 	"time"
+
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/placement"
@@ -18,6 +22,8 @@ const (
 	lostLearnerTimeout = 10 * time.Second
 	// For minReplicaAge after a copy, other replicas move to even out what a drain or repair has left.
 	minReplicaAge = time.Hour
+	// For refusalPeriod after a cell has refused a replacement, all others go first.
+	refusalPeriod = 30 * time.Second
 )
 
 // replacer moves replicas between nodes, for repairs, drains and balance.
@@ -31,10 +37,17 @@ type replacer struct {
 	relocatingCells []routing.CellID
 	// copyTimes holds when each replica that is younger than minReplicaAge was ordered.
 	copyTimes map[cellNode]time.Time
+	// refusals holds those of the last refusalPeriod.
+	refusals map[repairKey]refusedOrder
+}
+
+type refusedOrder struct {
+	time   time.Time
+	reason string
 }
 
 func newReplacer(region *region) *replacer {
-	return &replacer{region: region, copyTimes: map[cellNode]time.Time{}}
+	return &replacer{region: region, copyTimes: map[cellNode]time.Time{}, refusals: map[repairKey]refusedOrder{}}
 }
 
 // replacementRound collects the membership changes of one round.
@@ -44,6 +57,8 @@ type replacementRound struct {
 	planner  *planner
 	budget   *copyBudget
 	orders   []order
+	// canceledCells get no other order in this round.
+	canceledCells map[routing.CellID]bool
 	// fallbackPlanner also chooses penalized nodes. It is nil if there are none.
 	fallbackPlanner *planner
 }
@@ -56,11 +71,17 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 		reserved: r.listReservations(),
 		planner:  r.newPlanner(r.failures.listPenalizedNodes()...),
 		budget:   r.newCopyBudget(),
+
+		canceledCells: map[routing.CellID]bool{},
 	}
 	if len(round.planner.leavingNodes) > 0 {
 		round.fallbackPlanner = r.newPlanner()
 	}
-	pending := r.listPendingReplacements(round.reserved)
+	maps.DeleteFunc(r.refusals, func(_ repairKey, refused refusedOrder) bool {
+		return time.Since(refused.time) > refusalPeriod
+	})
+	pendingByCell := r.listPendingReplacements(round.reserved)
+	pending := slices.Concat(pendingByCell...)
 	r.repairs.recordPending(pending, r.findCell)
 	r.blockReasons, r.pendingRepairCount = blockReasons{}, 0
 	for _, next := range pending {
@@ -76,16 +97,13 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 		round.cancelIfObsolete(cell)
 	}
 	blockedCount := 0
-	for _, next := range pending {
-		if err := round.startReplacement(next); err != nil {
-			node := next.old.GetNode()
-			r.blockReasons[node] = append(r.blockReasons[node], err.Error())
-			r.repairs.recordWait(next, err.Error())
+	for _, ofCell := range pendingByCell {
+		if !r.startFirstPossible(round, ofCell) {
 			blockedCount++
 		}
 	}
 	r.relocatingCells = round.relieveHotCells(hotCells)
-	if blockedCount == len(pending) && len(r.relocatingCells) == 0 {
+	if blockedCount == len(pendingByCell) && len(r.relocatingCells) == 0 {
 		round.improveControlPlacement()
 		round.spreadReplicas(maps.Keys(r.copyTimes))
 	}
@@ -93,7 +111,50 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 		return err
 	}
 	r.recordCopies(round.orders)
-	return r.sendOrders(ctx, round.orders)
+	return r.sendReplacements(ctx, round.orders, pending)
+}
+
+// startFirstPossible takes the replacements of one cell. It returns false if each of them has an obstacle.
+func (r *replacer) startFirstPossible(round *replacementRound, pending []pendingReplacement) bool {
+	for _, next := range pending {
+		err := round.startReplacement(next)
+		if err == nil {
+			return true
+		}
+		r.recordObstacle(next, err.Error())
+	}
+	return false
+}
+
+func (r *replacer) recordObstacle(next pendingReplacement, reason string) {
+	if node := next.old.GetNode(); !slices.Contains(r.blockReasons[node], reason) {
+		r.blockReasons[node] = append(r.blockReasons[node], reason)
+	}
+	r.repairs.recordWait(next, reason)
+}
+
+// sendReplacements reports each recent refusal as an obstacle of its element of pending.
+func (r *replacer) sendReplacements(
+	ctx context.Context, orders []order, pending []pendingReplacement,
+) (firstErr error) {
+	for index, err := range r.sendEachOrder(ctx, orders) {
+		if isOutdatedOrder(err) {
+			continue
+		}
+		firstErr = cmp.Or(firstErr, err)
+		if change := orders[index].request.GetReplaceMember(); change != nil {
+			key := repairKey{orders[index].cell.ID, change.OldReplicaId}
+			if delete(r.refusals, key); err != nil {
+				r.refusals[key] = refusedOrder{time.Now(), grpcstatus.Convert(err).Message()}
+			}
+		}
+	}
+	for _, next := range pending {
+		if refused, found := r.refusals[newRepairKey(next)]; found {
+			r.recordObstacle(next, refused.reason)
+		}
+	}
+	return firstErr
 }
 
 func (r *replacer) recordCopies(orders []order) {
@@ -118,6 +179,7 @@ func (r *replacementRound) cancelIfObsolete(cell *status.CellView) {
 	}
 	isLeaving := containsSorted(r.state.ExcludedNodes, learner.Node) || r.reserved[learner.Node] != nil
 	if r.failures.hasFailed(cell, learner, lostLearnerTimeout) || (isLeaving && !isRebuild) {
+		r.canceledCells[cell.ID] = true
 		r.orders = append(r.orders, newCancelReplacementOrder(cell))
 	}
 }
@@ -137,9 +199,35 @@ func (r *replacementRound) checkStep(next pendingReplacement) error {
 	return nil
 }
 
+// checkRunningReplacement reports whether next must wait for its cell's running replacement, and the obstacle of that.
+func (r *replacementRound) checkRunningReplacement(next pendingReplacement) (mustWait bool, obstacle error) {
+	running := next.cell.Descriptor.Replacement
+	if running == nil || running.NewReplicaId == next.old.GetId() {
+		return false, nil // At most the destination changes.
+	}
+	learner := findReplacementLearner(next.cell)
+	if learner == nil {
+		return true, nil
+	}
+	cause := r.failures.explainStalledCopy(next.cell, learner)
+	if cause == "" {
+		return true, nil
+	}
+	// The cell drops a silent rebuild for the repair of another member, and resumes it afterwards.
+	if learner.Node == findLeavingNode(next.cell) && learner.Node != next.old.GetNode() && next.isRepair() &&
+		!next.cell.FindProgress(learner.Id).GetActive() {
+		return false, nil
+	}
+	return true, fmt.Errorf("%s waits for its copy to %s: %s", next.cell.ID, learner.Node, cause)
+}
+
+// startReplacement returns nil if next has started, or only waits for its turn.
 func (r *replacementRound) startReplacement(next pendingReplacement) error {
-	if err := r.checkStep(next); err != nil || next.waitsForReplacement() || r.budget.isExhausted() {
+	if err := r.checkStep(next); err != nil || r.canceledCells[next.cell.ID] {
 		return err
+	}
+	if mustWait, obstacle := r.checkRunningReplacement(next); mustWait || r.budget.isExhausted() {
+		return obstacle
 	}
 	destination, err := r.planner.chooseNode(next.cell.ID, next.old.GetNode())
 	if err != nil && r.fallbackPlanner != nil {

@@ -35,7 +35,9 @@ func TestSnapshotThatProgressesOutlastsTheIdleTimeout(t *testing.T) {
 			checkpointWriteCount.Add(1)
 			return nil
 		}})
+		initialBytes := r.b.findReplica(testCell).Status.Counters.SnapshotBytesReceived
 		time.Sleep(17 * time.Second) // The idle timeout is 15 s.
+		require.Greater(t, r.b.findReplica(testCell).Status.Counters.SnapshotBytesReceived, initialBytes)
 		require.Zero(t, r.b.findReplica(testCell).Status.AppliedIndex, "the snapshot must still be in progress")
 		require.Zero(t, checkpointWriteCount.Load())
 		r.waitForRebuild(r.b, testCell)

@@ -1468,8 +1468,10 @@ type ReplicaCounters struct {
 	SnapshotsInstalled uint64                 `protobuf:"varint,9,opt,name=snapshots_installed,json=snapshotsInstalled,proto3" json:"snapshots_installed,omitempty"`
 	StallTransfers     uint64                 `protobuf:"varint,10,opt,name=stall_transfers,json=stallTransfers,proto3" json:"stall_transfers,omitempty"`
 	SlowTransfers      uint64                 `protobuf:"varint,20,opt,name=slow_transfers,json=slowTransfers,proto3" json:"slow_transfers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Includes the transfers that have failed.
+	SnapshotBytesReceived uint64 `protobuf:"varint,21,opt,name=snapshot_bytes_received,json=snapshotBytesReceived,proto3" json:"snapshot_bytes_received,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReplicaCounters) Reset() {
@@ -1575,6 +1577,13 @@ func (x *ReplicaCounters) GetStallTransfers() uint64 {
 func (x *ReplicaCounters) GetSlowTransfers() uint64 {
 	if x != nil {
 		return x.SlowTransfers
+	}
+	return 0
+}
+
+func (x *ReplicaCounters) GetSnapshotBytesReceived() uint64 {
+	if x != nil {
+		return x.SnapshotBytesReceived
 	}
 	return 0
 }
@@ -1853,7 +1862,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x12receiving_snapshot\x18\x05 \x01(\bR\x11receivingSnapshot\x12-\n" +
 	"\x12silent_nanoseconds\x18\x06 \x01(\x03R\x11silentNanoseconds\x124\n" +
 	"\x16call_delay_nanoseconds\x18\x14 \x01(\x03R\x14callDelayNanoseconds\x12\x12\n" +
-	"\x04slow\x18\x15 \x01(\bR\x04slow\"\xcd\x03\n" +
+	"\x04slow\x18\x15 \x01(\bR\x04slow\"\x85\x04\n" +
 	"\x0fReplicaCounters\x12+\n" +
 	"\x11commands_proposed\x18\x01 \x01(\x04R\x10commandsProposed\x12)\n" +
 	"\x10entries_proposed\x18\x02 \x01(\x04R\x0fentriesProposed\x12\x1b\n" +
@@ -1867,7 +1876,8 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x13snapshots_installed\x18\t \x01(\x04R\x12snapshotsInstalled\x12'\n" +
 	"\x0fstall_transfers\x18\n" +
 	" \x01(\x04R\x0estallTransfers\x12%\n" +
-	"\x0eslow_transfers\x18\x14 \x01(\x04R\rslowTransfers\"`\n" +
+	"\x0eslow_transfers\x18\x14 \x01(\x04R\rslowTransfers\x126\n" +
+	"\x17snapshot_bytes_received\x18\x15 \x01(\x04R\x15snapshotBytesReceived\"`\n" +
 	"\fDigestReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12:\n" +
 	"\adigests\x18\x02 \x03(\v2 .cellindex.peer.v1.ReplicaDigestR\adigests\"t\n" +

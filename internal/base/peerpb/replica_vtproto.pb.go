@@ -350,6 +350,7 @@ func (m *ReplicaCounters) CloneVT() *ReplicaCounters {
 	r.SnapshotsInstalled = m.SnapshotsInstalled
 	r.StallTransfers = m.StallTransfers
 	r.SlowTransfers = m.SlowTransfers
+	r.SnapshotBytesReceived = m.SnapshotBytesReceived
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -981,6 +982,9 @@ func (this *ReplicaCounters) EqualVT(that *ReplicaCounters) bool {
 		return false
 	}
 	if this.SlowTransfers != that.SlowTransfers {
+		return false
+	}
+	if this.SnapshotBytesReceived != that.SnapshotBytesReceived {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2070,6 +2074,13 @@ func (m *ReplicaCounters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SnapshotBytesReceived != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotBytesReceived))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.SlowTransfers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowTransfers))
 		i--
@@ -2684,6 +2695,9 @@ func (m *ReplicaCounters) SizeVT() (n int) {
 	}
 	if m.SlowTransfers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowTransfers))
+	}
+	if m.SnapshotBytesReceived != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotBytesReceived))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5358,6 +5372,25 @@ func (m *ReplicaCounters) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SlowTransfers |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotBytesReceived", wireType)
+			}
+			m.SnapshotBytesReceived = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotBytesReceived |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -78,8 +78,13 @@ func (r Rule) AddWitnesses(self string, peers []routing.Node, controlNodes []str
 			counts[r.topology.FindDomain(name, level)]++
 		}
 	}
+	drainedCount := 0
 	for _, peer := range peers {
-		recordWitness(peer.Name)
+		if r.roles.IsDrained[peer.Name] {
+			drainedCount++ // It takes the place of no other witness.
+		} else {
+			recordWitness(peer.Name)
+		}
 	}
 	start := max(0, slices.IndexFunc(r.nodes, func(node routing.Node) bool { return node.Name > self }))
 	candidates := slices.Concat(r.nodes[start:], r.nodes[:start])
@@ -89,7 +94,7 @@ func (r Rule) AddWitnesses(self string, peers []routing.Node, controlNodes []str
 		for _, node := range candidates {
 			domain := r.topology.FindDomain(node.Name, r.level)
 			// Until its replicas have spread over the zones, a node may have all of its peers in two.
-			isNeeded := len(witnesses) < minWitnessCount || requiredDomains[domain] ||
+			isNeeded := len(witnesses)-drainedCount < minWitnessCount || requiredDomains[domain] ||
 				!coveredDomains[domain] && len(coveredDomains) < routing.MinDomainCount
 			if isNeeded && !isWitness[node.Name] && r.roles.CanHostData(node.Name) &&
 				counts[domain] < witnessesPerDomain &&
@@ -104,7 +109,7 @@ func (r Rule) AddWitnesses(self string, peers []routing.Node, controlNodes []str
 
 // HasQuorum reports whether, in most domains, at least half of the witnesses of self have accepted.
 // Such a set includes one that knows of every report that reached most witnesses of most
-// domains. Silent control-only nodes are not counted, because no cell may depend on them.
+// domains. Silent control-only and drained nodes are not counted, because no cell may depend on them.
 func (r Rule) HasQuorum(self string, witnesses []routing.Node, hasAccepted func(routing.Node) bool) bool {
 	// A domain's margin is its accepting witnesses minus its silent ones.
 	margins := map[routing.Domain]int{r.topology.FindDomain(self, r.level): 0}
@@ -115,7 +120,7 @@ func (r Rule) HasQuorum(self string, witnesses []routing.Node, hasAccepted func(
 		case isCounted[node.Name]:
 		case hasAccepted(node):
 			margins[domain]++
-		case !r.roles.IsControlOnly[node.Name]:
+		case r.roles.CanHostData(node.Name):
 			margins[domain]--
 		}
 		isCounted[node.Name] = true

@@ -26,6 +26,8 @@ type simulatedCell struct {
 	// caughtUpAt is when the newest learner can be promoted.
 	caughtUpAt     time.Time
 	callsPerSecond float64
+	// refusal, unless it is nil, answers every replacement.
+	refusal error
 }
 
 func (c *simulatedCell) findLeaderLocked() *peerpb.Member { return c.descriptor.FindMember(c.leaderID) }
@@ -74,7 +76,7 @@ func (c *simulatedCell) electLeaderLocked() {
 func (c *simulatedCell) canPromoteLocked(member *peerpb.Member) bool {
 	namesMember := func(permit *peerpb.Permit) bool { return slices.Contains(permit.Nodes, member.Node) }
 	return !member.IsVoter() && !c.isStoppedLocked(member) && !time.Now().Before(c.caughtUpAt) &&
-		!slices.ContainsFunc(c.descriptor.Permits, namesMember)
+		!c.fleet.nodes[member.Node].machine.StallsCopies && !slices.ContainsFunc(c.descriptor.Permits, namesMember)
 }
 
 func (c *simulatedCell) applyOrderLocked(request *peerpb.ChangeCellRequest) error {
@@ -90,6 +92,14 @@ func (c *simulatedCell) applyOrderLocked(request *peerpb.ChangeCellRequest) erro
 	next.Version, next.ControlEpoch = next.Version+1, request.ControlEpoch
 	switch change := request.Change.(type) {
 	case *peerpb.ChangeCellRequest_ReplaceMember_:
+		if c.refusal != nil {
+			return c.refusal
+		}
+		if pending := next.FindMember(next.Replacement.GetNewReplicaId()); pending != nil &&
+			pending.ReplicaId != change.ReplaceMember.OldReplicaId && c.isStoppedLocked(pending) {
+			membership.RemoveMember(next, pending.ReplicaId) // The learner is abandoned.
+			next.Replacement = nil
+		}
 		if err := addLearner(next, change.ReplaceMember); err != nil {
 			return err
 		}

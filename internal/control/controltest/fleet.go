@@ -182,6 +182,13 @@ func (f *Fleet) ReelectLeaders() {
 	}
 }
 
+// RefuseReplacements makes a cell answer every replacement with refusal, unless that is nil.
+func (f *Fleet) RefuseReplacements(id routing.CellID, refusal error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.cells[id].refusal = refusal
+}
+
 // Statistics returns the counts since NewFleet.
 func (f *Fleet) Statistics() Statistics {
 	f.mutex.Lock()

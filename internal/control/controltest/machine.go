@@ -29,6 +29,8 @@ type Machine struct {
 	IsDiskFull bool
 	// HasFailedDisk stops the node's replicas, although the node answers.
 	HasFailedDisk bool
+	// StallsCopies keeps the learners on the node from receiving data, although they answer.
+	StallsCopies bool
 	// HasDamage makes the replicas on the node report that a scrub has found damage.
 	HasDamage bool
 	// UnreachablePeers are the nodes that do not answer the node's probes.

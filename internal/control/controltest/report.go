@@ -2,6 +2,7 @@ package controltest
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -25,6 +26,9 @@ func (c *simulatedCell) reportReplicaLocked(nodeName string) *peerpb.ReplicaRepo
 	report := newFollowerReport(c.descriptor, self.ReplicaId)
 	report.DiskBytes = c.fleet.config.ReplicaBytes
 	report.Status.Term, report.Status.LeaderReplicaId = c.term, c.leaderID
+	if !self.IsVoter() || c.descriptor.Replacement != nil {
+		report.Status.Counters.SnapshotBytesReceived = c.countCopiedBytesLocked(nodeName)
+	}
 	if report.ReplicaId != c.leaderID {
 		return report
 	}
@@ -40,6 +44,16 @@ func (c *simulatedCell) reportReplicaLocked(nodeName string) *peerpb.ReplicaRepo
 	}
 	addUsage(report.Cell, c.fleet.nodes[nodeName].addNoiseLocked(c.callsPerSecond))
 	return report
+}
+
+// countCopiedBytesLocked returns what the newest learner has received, if it is on nodeName.
+func (c *simulatedCell) countCopiedBytesLocked(nodeName string) uint64 {
+	config := c.fleet.config
+	if c.fleet.nodes[nodeName].machine.StallsCopies {
+		return 0
+	}
+	remaining := max(0, time.Until(c.caughtUpAt))
+	return uint64(float64(config.ReplicaBytes) * (1 - remaining.Seconds()/config.CopyDuration.Seconds()))
 }
 
 func newFollowerReport(descriptor *peerpb.CellDescriptor, replicaID uint64) *peerpb.ReplicaReport {

@@ -62,6 +62,24 @@ func (l *Layout) listReachableLevels(id routing.CellID) []routing.DomainLevel {
 	return routing.NewTopology(describeLocations(nodes, isAbsent)).ListProtectedLevels(id)
 }
 
+// chooseNodeWhileRacksAreDown adds to a full rack if too few racks answer to hold cell by the rules. It
+// returns nil otherwise. BreakUpMajority moves the replica once another rack can take it.
+func (l *Layout) chooseNodeWhileRacksAreDown(cell *cellState) *nodeState {
+	isRackReachable := map[int]bool{}
+	for _, node := range l.nodes {
+		if !node.IsUnreachable && !node.IsDrained && (cell.ID == routing.ControlCell || !node.IsControlOnly) {
+			isRackReachable[node.domainIDs[routing.RackLevel]] = true
+		}
+	}
+	if len(isRackReachable) >= routing.MinDomainCount {
+		return nil
+	}
+	protectedLevels := cell.protectedLevels
+	defer func() { cell.protectedLevels = protectedLevels }()
+	cell.protectedLevels = nil
+	return l.chooseNode(cell, nil, anyLoad)
+}
+
 // findDomainIDs numbers the domains of all levels consecutively.
 func (l *Layout) findDomainIDs(node string) (ids [routing.DomainLevelCount]int) {
 	for level := range routing.DomainLevelCount {

@@ -185,22 +185,28 @@ func (l *Layout) PlaceCell(id routing.CellID, sizeBytes int64) ([]string, error)
 
 // PlaceBusyCell is PlaceCell for a cell whose work is known.
 func (l *Layout) PlaceBusyCell(id routing.CellID, sizeBytes int64, work float64) ([]string, error) {
-	return l.placeNewCell(CellPlacement{ID: id, SizeBytes: sizeBytes, Work: work}, l.topology.ListProtectedLevels(id))
+	return l.placeNewCell(CellPlacement{ID: id, SizeBytes: sizeBytes, Work: work}, false)
 }
 
 // PlaceRestoredCell is PlaceCell for a cell whose state needs nodes of at least protocolVersion.
-// It does not wait for a zone that is down.
+// It does not wait for a zone or rack that is down.
 func (l *Layout) PlaceRestoredCell(id routing.CellID, protocolVersion uint32) ([]string, error) {
-	return l.placeNewCell(CellPlacement{ID: id, ProtocolVersion: protocolVersion}, l.listReachableLevels(id))
+	return l.placeNewCell(CellPlacement{ID: id, ProtocolVersion: protocolVersion}, true)
 }
 
-func (l *Layout) placeNewCell(placement CellPlacement, protectedLevels []routing.DomainLevel) ([]string, error) {
+func (l *Layout) placeNewCell(placement CellPlacement, isRestored bool) ([]string, error) {
 	if l.cellsByID[placement.ID] != nil {
 		return nil, fmt.Errorf("place %v: the cell already exists", placement.ID)
 	}
-	cell := &cellState{CellPlacement: placement, protectedLevels: protectedLevels}
+	cell := &cellState{CellPlacement: placement, protectedLevels: l.topology.ListProtectedLevels(placement.ID)}
+	if isRestored {
+		cell.protectedLevels = l.listReachableLevels(placement.ID)
+	}
 	for len(cell.members) < l.replicaCount {
 		target := l.chooseNode(cell, nil, anyLoad)
+		if target == nil && isRestored {
+			target = l.chooseNodeWhileRacksAreDown(cell)
+		}
 		if target == nil {
 			err := l.explainNoCapacity(cell, nil)
 			for len(cell.members) > 0 {
@@ -221,10 +227,14 @@ func (l *Layout) Replace(id routing.CellID, oldNode string) (newNode string, err
 	if cell == nil || oldNode != "" && !slices.Contains(cell.members, source) {
 		return "", fmt.Errorf("replace the replica of %v on node %q: there is none", id, oldNode)
 	}
-	if source == nil && len(cell.members) < routing.MinDomainCount {
+	lacksReplicas := source == nil && len(cell.members) < routing.MinDomainCount
+	if lacksReplicas {
 		cell.protectedLevels = l.listReachableLevels(id)
 	}
 	target := l.chooseNode(cell, source, anyLoad)
+	if target == nil && lacksReplicas {
+		target = l.chooseNodeWhileRacksAreDown(cell)
+	}
 	if target == nil && source != nil && l.isInMajorityDomain(cell, source) {
 		criteria := anyLoad
 		criteria.allowsSourceDomains = true

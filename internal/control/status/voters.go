@@ -1,6 +1,9 @@
 package status
 
-import "github.com/vokara/cellindex/internal/control/placement"
+import (
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/control/placement"
+)
 
 // FindVoterWithoutData returns the node of a voter that is known to have no valid files, or "".
 func (c *CellView) FindVoterWithoutData() string {
@@ -10,6 +13,11 @@ func (c *CellView) FindVoterWithoutData() string {
 		}
 	}
 	return ""
+}
+
+// IsUnreachable reports whether member answers neither the observer nor the cell's leader.
+func (c *CellView) IsUnreachable(member *cellindexv1.CellReplicaStatus) bool {
+	return member.State == stateUnreachable && !c.FindProgress(member.Id).GetActive()
 }
 
 // CountSpareVoters returns how many more voters the cell can lose.

@@ -36,7 +36,15 @@ func computeWitnesses(
 	if routingMap != nil {
 		nodes = routingMap.Nodes()
 		controlCell, _ = routingMap.Cell(routing.ControlCell)
-		roles = peerpb.FindNodeRoles(peerpb.ReadSettings(routingMap.ControlBackup()), routingMap)
+		settings := peerpb.ReadSettings(routingMap.ControlBackup())
+		roles = peerpb.FindNodeRoles(settings, routingMap)
+		// A manifest can still list a node that has just been drained or removed.
+		for _, peer := range peers {
+			_, isListed := routingMap.Node(peer.Name)
+			if !isListed && slices.Contains(settings.RemovedNodes, peer.Name) {
+				roles.IsDrained[peer.Name] = true
+			}
+		}
 	}
 	rule := restartquorum.NewRule(nodes, roles, append(slices.Clip(peers), self))
 	if len(peers) == 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
@@ -64,4 +65,36 @@ func TestRoundAllocatesTheSameInARegionOfAnySize(t *testing.T) {
 	host.peers = large.config.Maps.Current().Nodes()[500:520]
 	witnesses, _ := large.listWitnesses()
 	require.Subset(t, witnesses, host.peers)
+}
+
+// The manifest of node-1 predates the drain of rack-4, and rack-3 is down.
+func TestPeersThatHaveLeftDoNotCountAsSilentWitnesses(t *testing.T) {
+	for name, isRemoved := range map[string]bool{"drained": false, "removed": true} {
+		var nodes []routing.Node
+		for i := range 4 {
+			name := fmt.Sprint("node-", i+1)
+			nodes = append(nodes, routing.Node{Name: name, Rack: fmt.Sprint("rack-", i+1), Address: name})
+		}
+		settings := &peerpb.ControlState{ExcludedNodes: []string{"node-4"}, ControlOnlyNodes: &peerpb.NodeSet{}}
+		config := routing.MapConfig{
+			RegionID: "east", Version: routing.Version{ControlEpoch: 1, Sequence: 1},
+			Hasher: routingtest.NewHasher(t, 1), Routes: routing.InitialRoutes(1), Nodes: nodes,
+		}
+		if isRemoved {
+			settings.ExcludedNodes, settings.RemovedNodes, config.Nodes = nil, settings.ExcludedNodes, nodes[:3]
+		}
+		for id := range routing.CellID(2) {
+			config.Cells = append(config.Cells, routing.Cell{ID: id, Nodes: []string{"node-1", "node-2", "node-3"}})
+		}
+		var err error
+		config.ControlBackup, err = settings.MarshalVT()
+		require.NoError(t, err)
+		routingMap, err := routing.NewMap(config)
+		require.NoError(t, err)
+
+		witnesses, rule := computeWitnesses(nodes[0], routingMap, nodes[1:])
+		isSecond := func(node routing.Node) bool { return node == nodes[1] }
+		require.True(t, rule.HasQuorum("node-1", witnesses, isSecond), name)
+		require.False(t, rule.HasQuorum("node-1", witnesses, func(routing.Node) bool { return false }), name)
+	}
 }

@@ -98,6 +98,7 @@ func (r *hostedReplica) describe() *peerpb.ReplicaReport {
 		report.State, report.Status = peerpb.ReplicaReport_RUNNING, running.replica.Status()
 		report.DiskBytes, report.UnflushedBytes = r.diskBytes.Load(), running.store.UnflushedSize()
 		report.Status.Counters.SnapshotsInstalled = r.replacementCount.Load()
+		report.Status.Counters.SnapshotBytesReceived = running.snapshots.receivedBytes.Load()
 		report.IntendsToStop = running.damage.intendsToStop.Load()
 		if report.IsUnverifiedCopy {
 			report.Detail = unverifiedCopyDetail

@@ -100,7 +100,9 @@ func (i *instance) fetchFiles(
 				if err := i.checkStoreWritable(); err != nil {
 					return err
 				}
-				shipped := shipping.File{Name: file.Name, Size: file.Size, Class: class}
+				shipped := shipping.File{
+					Name: file.Name, Size: file.Size, Class: class, ReceivedBytes: &i.snapshots.receivedBytes,
+				}
 				return i.host.config.Shipping.Fetch(ctx, source.Address, source.Share, shipped, path)
 			})
 		})

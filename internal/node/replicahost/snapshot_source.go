@@ -26,7 +26,8 @@ type snapshotState struct {
 	storeID     string
 	delegations *rate.Limiter
 	// sourceID is the replica from which this one last received files.
-	sourceID atomic.Uint64
+	sourceID      atomic.Uint64
+	receivedBytes atomic.Uint64
 }
 
 func newSnapshotState() *snapshotState {

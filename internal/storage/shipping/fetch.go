@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 // idleTimeout frees the slot that a silent source holds.
@@ -39,13 +38,13 @@ func (s *Service) Fetch(ctx context.Context, address, share string, file File, p
 	}
 	defer s.fetchSlots.Release(1)
 	request := &peerpb.ReadFileRequest{Share: share, Name: file.Name, Size: file.Size, Checksum: file.Checksum}
-	err := s.resumeFile(ctx, address, request, path, file.Class)
+	err := s.resumeFile(ctx, address, request, path, file)
 	if errors.Is(err, errChecksumMismatch) {
 		// A power loss can leave any content in the unsynced part of a file.
 		if err := s.fs.Remove(path + PartialSuffix); err != nil {
 			return err
 		}
-		err = s.resumeFile(ctx, address, request, path, file.Class)
+		err = s.resumeFile(ctx, address, request, path, file)
 	}
 	if err != nil {
 		return fmt.Errorf("fetch file %s from %s: %w", file.Name, address, err)
@@ -54,7 +53,7 @@ func (s *Service) Fetch(ctx context.Context, address, share string, file File, p
 }
 
 func (s *Service) resumeFile(
-	ctx context.Context, address string, request *peerpb.ReadFileRequest, path string, class scheduling.WorkClass,
+	ctx context.Context, address string, request *peerpb.ReadFileRequest, path string, file File,
 ) error {
 	return completeFile(s.fs, path, func(output *partialFile) error {
 		if err := output.keepContent(request.Size); err != nil {
@@ -65,7 +64,7 @@ func (s *Service) resumeFile(
 		defer cancel(nil)
 		idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errSourceIdle) })
 		defer idleTimer.Stop()
-		if err := s.receiveChunks(ctx, address, request, output, idleTimer, class); err != nil {
+		if err := s.receiveChunks(ctx, address, request, output, idleTimer, file); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 		return nil
@@ -74,7 +73,7 @@ func (s *Service) resumeFile(
 
 func (s *Service) receiveChunks(
 	ctx context.Context, address string, request *peerpb.ReadFileRequest,
-	output *partialFile, idleTimer *time.Timer, class scheduling.WorkClass,
+	output *partialFile, idleTimer *time.Timer, file File,
 ) error {
 	connection, err := s.pool.Get(address)
 	if err != nil {
@@ -96,11 +95,14 @@ func (s *Service) receiveChunks(
 			return err
 		}
 		idleTimer.Stop()
-		if err := s.incomingBandwidth.waitForBytes(ctx, class, len(chunk.Data)); err != nil {
+		if err := s.incomingBandwidth.waitForBytes(ctx, file.Class, len(chunk.Data)); err != nil {
 			return err
 		}
 		if err := output.appendData(ctx, chunk.Data); err != nil {
 			return err
+		}
+		if file.ReceivedBytes != nil {
+			file.ReceivedBytes.Add(uint64(len(chunk.Data)))
 		}
 		if output.checksum != chunk.PrefixChecksum {
 			return fmt.Errorf("%w: its first %d bytes have checksum %#x, expected %#x",

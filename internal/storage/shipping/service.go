@@ -11,6 +11,7 @@ package shipping
 
 import (
 	"hash/crc32"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,6 +49,8 @@ type File struct {
 	Checksum uint32
 	// Class is charged for receiving the file.
 	Class scheduling.WorkClass
+	// ReceivedBytes, unless it is nil, grows by the size of each chunk that is written.
+	ReceivedBytes *atomic.Uint64
 }
 
 // Config holds the dependencies of a Service.
