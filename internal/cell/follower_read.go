@@ -186,7 +186,7 @@ func (c *Cell) evaluateFollowerRead(view *storage.View, reader kv.Reader, state 
 	if record == nil {
 		return nil
 	}
-	scope := index.Scope{Key: call.Key, Span: record.Span}
+	scope := index.Scope{Key: call.Key, Span: record.Span, Epoch: record.Epoch}
 	if err := call.result.setOutcome(c.readInForeground(view, reader, scope, call.Request)); err != nil {
 		return fmt.Errorf("%s with routing key %v: %w", call.Request.Method(), call.Key, err)
 	}

@@ -172,6 +172,7 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 	return index.Scope{
 		Key:             key,
 		Span:            record.Span,
+		Epoch:           record.Epoch,
 		Time:            cellTime + record.TimeOffset,
 		BackupStartTime: l.Retention.getBackupStartTime(),
 		SkippedTime:     record.SkippedTime,

@@ -26,7 +26,7 @@ func (r *Reader) getObject(
 	request *cellindexv1.GetObjectRequest,
 ) (*cellindexv1.Response, error) {
 	partition := scope.getPartition()
-	target, err := r.findRequestedEntry(view, partition, request)
+	target, err := r.findRequestedEntry(view, partition, scope.Epoch, request)
 	if err != nil {
 		return nil, err
 	}
@@ -58,10 +58,11 @@ func (r *Reader) getObject(
 func (r *Reader) findRequestedEntry(
 	view kv.Reader,
 	partition routing.Span,
+	epoch routing.Epoch,
 	request *cellindexv1.GetObjectRequest,
 ) (entry, error) {
 	routingKey := partition.First
-	names := bindNames(view, partition.Start(), request.Account, request.Bucket)
+	names := bindNames(view, partition, epoch, request.Account, request.Bucket)
 	readCurrentFirst := request.VersionId == "" && r.names.contains(names)
 	if readCurrentFirst {
 		if current, err := readEntry(view, encodeCurrentKey(routingKey, request.Key)); err != nil || current.found {

@@ -16,20 +16,22 @@ const nameCacheSlotCount = 1 << 13
 // exists, and only a routing key collision remains to be excluded. A record's
 // names never change.
 //
-// The tables of an incomplete import hold versions without a bucket. An entry is
-// therefore valid only for views with the same tables, and for one partition.
+// An incomplete import has versions without a bucket. They arrive as tables, or by a move, which raises the span's
+// epoch. An entry is therefore valid only for views with the same tables, and for one partition at one epoch.
 //
 // It is direct-mapped and holds 64-bit fingerprints under a secret seed.
 type nameCache [nameCacheSlotCount]atomic.Uint64
 
 type boundNames struct {
 	start           routing.Position
+	endKey          string
 	account, bucket string
+	spanEpoch       routing.Epoch
 	ingestionEpoch  uint64
 }
 
-func bindNames(view kv.Reader, start routing.Position, account, bucket string) boundNames {
-	return boundNames{start, account, bucket, kv.GetIngestionEpoch(view)}
+func bindNames(view kv.Reader, partition routing.Span, epoch routing.Epoch, account, bucket string) boundNames {
+	return boundNames{partition.Start(), partition.EndKey, account, bucket, epoch, kv.GetIngestionEpoch(view)}
 }
 
 var fingerprintSeed = maphash.MakeSeed()

@@ -14,6 +14,8 @@ type Scope struct {
 	// Span contains the request's partition and bounds a span-scoped request. The cell owns all of
 	// it and, if the request is a mutation, accepts writes to all of it.
 	Span routing.Span
+	// Epoch is that of the cell's ownership of Span. Only GetObject uses it.
+	Epoch routing.Epoch
 	// UnappliedKeys, unless it is nil, limits a DeleteObjects to keys of its part that no result covers.
 	UnappliedKeys *cellindexv1.KeyRange
 	// Time is the span time.
