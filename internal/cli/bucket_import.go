@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -23,15 +24,15 @@ func newBucketImportCommand(env *environment) *cobra.Command {
 		Short: "Create a bucket from versions in JSON Lines",
 		Long: `Create a bucket, or fill an empty one, from the output of 'bucket export' or from
 another system's versions in that format. - is the standard input. The lines may be
-in any order, and are sorted in TMPDIR. A refused import leaves nothing behind.
+in any order, and are sorted in TMPDIR. A refused import leaves no version behind.
 
 An import copies references, not bytes. If the input has locations, first check that
 their bytes exist and that no other bucket references them, and then pass
 --accept-unverified-locations. An input without bucketVersionCount needs --confirm-count.
 
-An input above the limit of a cell splits the bucket first, and fills its partitions in
-parallel. The bucket appears only once it is complete. If the command is interrupted,
-run it again with the same input to continue, or run 'bucket cancel-import'.`,
+An input above the limit of a cell first creates and splits the empty bucket, and fills
+its partitions in parallel. The bucket is hidden while it is filled. If the command is
+interrupted, run it again with the same input to continue, or run 'bucket cancel-import'.`,
 		Example: "  cellindex bucket import acme/photos photos.jsonl --accept-unverified-locations",
 		Args:    cobra.ExactArgs(2),
 		RunE:    newBulkRunner(env, importBucket),
@@ -77,7 +78,6 @@ func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.Imp
 	}
 	var addedCount int64
 	var isCompletedByCommand bool
-	c.splitForImport(ctx, file)
 	err = c.importSource(ctx, source, file, func(result *cellindexv1.ImportResult) error {
 		if result.Error != nil {
 			return result.Error
@@ -116,13 +116,21 @@ func (c *bulkCommand) importSource(
 	file *bucketfile.SortedFile,
 	report func(*cellindexv1.ImportResult) error,
 ) error {
+	// A cell compares the locations of only its own partition.
+	checkSplitInput := sync.OnceValue(func() error {
+		if source.Options.AllowSharedLocations {
+			return nil
+		}
+		return file.CheckSharedLocations(ctx)
+	})
+	if err := c.splitForImport(ctx, file, checkSplitInput); err != nil {
+		return err
+	}
 	if len(c.listPartitions()) == 1 {
 		return c.region.ImportBuckets(ctx, slices.Values([]client.ImportSource{source}), report)
 	}
-	if !source.Options.AllowSharedLocations {
-		if err := file.CheckSharedLocations(ctx); err != nil {
-			return err
-		}
+	if err := checkSplitInput(); err != nil {
+		return err
 	}
 	return c.region.ImportPartitions(ctx, source, file.SelectVersions, report)
 }

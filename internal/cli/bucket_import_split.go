@@ -33,10 +33,12 @@ func (c *bulkCommand) listPartitions() []routing.Route {
 }
 
 // splitForImport divides an absent or empty bucket that file would take above the limit of a cell, into partitions
-// of half that limit. The balancer can do that later, so a failure is only a warning.
-func (c *bulkCommand) splitForImport(ctx context.Context, file *bucketfile.SortedFile) {
+// of half that limit. The balancer can do that later, so it returns only a refusal of checkSplitInput.
+func (c *bulkCommand) splitForImport(
+	ctx context.Context, file *bucketfile.SortedFile, checkSplitInput func() error,
+) (inputErr error) {
 	if file.VersionCount < minSplitVersionCount {
-		return
+		return nil
 	}
 	err := c.env.withControl(ctx, func(control *controlConnection) error {
 		limitContext, cancel := context.WithTimeout(ctx, limitTimeout)
@@ -44,6 +46,9 @@ func (c *bulkCommand) splitForImport(ctx context.Context, file *bucketfile.Sorte
 		listed, _ := control.admin().ListOperations(limitContext, &cellindexv1.ListOperationsRequest{})
 		limit := int64(listed.GetAutomation().GetMaxCellRecordCount())
 		if !listed.GetAutomation().GetSplitsBuckets() || listed.Automation.GetPaused() || file.VersionCount <= limit {
+			return nil
+		}
+		if inputErr = checkSplitInput(); inputErr != nil {
 			return nil
 		}
 		boundaries, err := file.FindBoundaries(ctx, max(limit/2, 1))
@@ -55,22 +60,14 @@ func (c *bulkCommand) splitForImport(ctx context.Context, file *bucketfile.Sorte
 	if err = cmp.Or(err, c.region.RefreshMap(ctx)); err != nil && ctx.Err() == nil {
 		fmt.Fprintf(c.env.stderr, "Warning: %s was not split before its import: %v\n", c.formatBucket(), err)
 	}
+	return inputErr
 }
 
 // splitEmptyBucket leaves a bucket with data, or with an incomplete import, to the refusal or continuation of the
-// import.
-func (c *bulkCommand) splitEmptyBucket(
-	ctx context.Context, control *controlConnection, boundaries []string,
-) (err error) {
-	created, err := c.region.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{Account: c.account, Bucket: c.bucket})
-	if err == nil {
-		// Only a bucket that exists can be split, and a deleted one keeps its partitions.
-		deletion := &cellindexv1.DeleteBucketRequest{Account: c.account, Bucket: c.bucket, BucketId: created.BucketId}
-		defer func() {
-			_, deletionErr := c.region.DeleteBucket(context.WithoutCancel(ctx), deletion)
-			err = errors.Join(err, deletionErr)
-		}()
-	} else if !errors.Is(err, cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU) {
+// import. Only a bucket that exists can be split, so it creates one, which clients can use from then on.
+func (c *bulkCommand) splitEmptyBucket(ctx context.Context, control *controlConnection, boundaries []string) error {
+	_, err := c.region.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{Account: c.account, Bucket: c.bucket})
+	if err != nil && !errors.Is(err, cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU) {
 		return err
 	}
 	usage, err := c.region.GetBucketUsage(ctx, &cellindexv1.GetBucketUsageRequest{Account: c.account, Bucket: c.bucket})

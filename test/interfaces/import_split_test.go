@@ -2,15 +2,20 @@ package interfaces
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
 func TestImportAboveTheLimitOfACellSplitsItsBucketFirst(t *testing.T) {
@@ -58,4 +63,35 @@ func TestImportAboveTheLimitOfACellSplitsItsBucketFirst(t *testing.T) {
 	output, err = importLines(versionCount + 1)
 	require.Error(t, err)
 	require.Contains(t, output, "has versions or open uploads")
+}
+
+func TestImportKeepsWhatAClientWritesWhileItSplitsTheBucket(t *testing.T) {
+	t.Parallel()
+	const versionCount = 7000
+	r, path := startRegion(t), filepath.Join(t.TempDir(), "input.jsonl")
+	var lines []byte
+	for i := range versionCount {
+		lines = fmt.Appendf(lines, `{"key":"%04d"}`+"\n", i)
+	}
+	require.NoError(t, os.WriteFile(path, lines, 0o600))
+	r.RequireCLI("automation", "cell-limits", "--records=4000")
+	var output strings.Builder
+	command := r.NewCommand(t.Context(), "bucket", "import", "acme/photos", path,
+		fmt.Sprint("--confirm-count=", versionCount))
+	command.Stderr = &output
+	require.NoError(t, command.Start())
+
+	// An upload before the command's test of the bucket would prevent the splits.
+	require.Eventually(t, func() bool { return strings.Contains(r.RequireCLI("operation", "list"), "split-bucket") },
+		devtest.Timeout, 10*time.Millisecond)
+	require.NoError(t, command.Process.Signal(syscall.SIGSTOP))
+	upload, err := r.client.CreateMultipartUpload(t.Context(),
+		&cellindexv1.CreateMultipartUploadRequest{Account: "acme", Bucket: "photos", Key: "open"})
+	require.NoError(t, errors.Join(err, command.Process.Signal(syscall.SIGCONT)))
+
+	require.Error(t, command.Wait())
+	require.Contains(t, output.String(), "open uploads")
+	_, err = r.client.ListParts(t.Context(),
+		&cellindexv1.ListPartsRequest{Account: "acme", Bucket: "photos", Key: "open", UploadId: upload.UploadId})
+	require.NoError(t, err)
 }

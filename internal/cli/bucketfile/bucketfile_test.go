@@ -122,7 +122,7 @@ func TestVersioningFollowsFromTheLines(t *testing.T) {
 
 func TestExportedLineIsReadAfterPowerShellHasSavedIt(t *testing.T) {
 	exported := writeText(t, &cellindexv1.ObjectVersion{Key: "é\n<"})
-	require.Equal(t, `{"key":"é\n<","bucketVersionCount":"1"}`+"\n", exported)
+	require.Equal(t, `{"key":"é\n<","bucketVersioning":"SUSPENDED","bucketVersionCount":"1"}`+"\n", exported)
 	encoder := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder()
 	saved, err := encoder.String(strings.ReplaceAll(exported, "\n", "\r\n"))
 	require.NoError(t, err)
@@ -197,6 +197,45 @@ func TestConfigurationIsReadFromAnyLine(t *testing.T) {
 	require.ErrorContains(t, err, "line 1: configuration.versioning is SUSPENDED")
 	_, err = readText(t, `{"key":"a","bucketConfiguration":{}}`+"\n"+`{"key":"b",`+suspended+`}`)
 	require.ErrorContains(t, err, "line 2: bucketConfiguration differs from that in line 1")
+}
+
+func TestExportHasTheNewestSettingsOfItsSnapshots(t *testing.T) {
+	suspended := &cellindexv1.BucketConfiguration{Revision: 1, Versioning: cellindexv1.Bucket_SUSPENDED}
+	locked := &cellindexv1.BucketConfiguration{
+		Revision: 3, Versioning: cellindexv1.Bucket_ENABLED,
+		ObjectLock: &cellindexv1.ObjectLockConfiguration{Enabled: true},
+	}
+	// Each digit is the number of versions in a snapshot. Only the second has the lock.
+	for _, versionCounts := range []string{"010", "110", "120", "212", "021"} {
+		scanPages := func(visit func(*cellindexv1.ExportBucketResponse) error) (err error) {
+			for i, configuration := range []*cellindexv1.BucketConfiguration{suspended, locked, suspended} {
+				page := &cellindexv1.ExportBucketResponse{
+					Snapshot: &cellindexv1.KeyRange{}, TotalVersionCount: int64(versionCounts[i] - '0'),
+					Configuration: configuration, Versioning: configuration.Versioning,
+				}
+				for j := range page.TotalVersionCount {
+					version := &line{Key: fmt.Sprint(i, j), BucketVersioning: page.Versioning}
+					if configuration == locked {
+						version.ExtendedAttributes = &cellindexv1.ExtendedAttributes{LegalHold: true}
+					}
+					page.Versions = append(page.Versions, version)
+				}
+				err = errors.Join(err, visit(page))
+			}
+			return err
+		}
+		var output strings.Builder
+		_, err := Write(&output, scanPages, func(_, _ int64) {})
+		require.NoError(t, err)
+		reversed := slices.Collect(strings.Lines(output.String()))
+		slices.Reverse(reversed)
+		for _, text := range []string{output.String(), strings.Join(reversed, "")} {
+			file, err := readText(t, text)
+			require.NoError(t, err, text)
+			require.Equal(t, cellindexv1.Bucket_ENABLED, file.Versioning, text)
+			require.True(t, file.Configuration.GetObjectLock().GetEnabled(), text)
+		}
+	}
 }
 
 func TestExportFailsRatherThanOmitAFieldOfANewerNode(t *testing.T) {

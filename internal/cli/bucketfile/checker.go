@@ -21,7 +21,15 @@ type checker struct {
 	locationRefusal error
 }
 
-func (c *checker) addLine(current *line) error {
+// addSettings keeps only those of the lines with the highest revision, which must agree.
+func (c *checker) addSettings(current *line) error {
+	keptRevision := c.configurationLine.GetBucketConfiguration().GetRevision()
+	switch cmp.Compare(current.BucketConfiguration.GetRevision(), keptRevision) {
+	case -1:
+		return nil
+	case 1:
+		c.versioningLine, c.configurationLine = nil, nil
+	}
 	switch stated := current.BucketVersioning; {
 	case stated == cellindexv1.Bucket_UNVERSIONED:
 	case c.versioningLine == nil:
@@ -36,6 +44,13 @@ func (c *checker) addLine(current *line) error {
 		c.configurationLine = current
 	case !stated.EqualVT(c.configurationLine.BucketConfiguration):
 		return fmt.Errorf("bucketConfiguration differs from that in line %d", c.configurationLine.LineNumber)
+	}
+	return nil
+}
+
+func (c *checker) addLine(current *line) error {
+	if err := c.addSettings(current); err != nil {
+		return err
 	}
 	previousKey := c.previous.GetKey()
 	c.previous = current

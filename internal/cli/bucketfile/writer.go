@@ -28,6 +28,8 @@ type fileWriter struct {
 	settings, heldLine *line
 	// expectedCount adds up the snapshots' total_version_count.
 	count, statedCount, expectedCount int64
+	// revision is the highest of the snapshots' configurations.
+	revision uint64
 }
 
 // Write writes an export, and returns the number of its versions. The totalCount for reportProgress can rise.
@@ -58,13 +60,15 @@ func (w *fileWriter) addPage(page *cellindexv1.ExportBucketResponse) error {
 			BucketConfiguration: index.ExtractFurtherSettings(page.Configuration),
 			BucketVersionCount:  new(int64(0)),
 		}
+		w.revision = page.Configuration.GetRevision()
 	}
+	w.stateNewerSettings(page)
 	w.count += int64(len(page.Versions))
 	w.stateCount(max(w.expectedCount, w.count))
 	for _, version := range page.Versions {
 		previous := w.heldLine
 		if w.heldLine = version; previous == nil {
-			version.BucketConfiguration = w.settings.BucketConfiguration
+			version.BucketVersioning, version.BucketConfiguration = w.settings.BucketVersioning, w.settings.BucketConfiguration
 			version.BucketVersionCount = w.settings.BucketVersionCount
 			continue
 		}
@@ -77,6 +81,18 @@ func (w *fileWriter) addPage(page *cellindexv1.ExportBucketResponse) error {
 		return nil
 	}
 	return w.flush()
+}
+
+// stateNewerSettings replaces the settings of earlier snapshots, which may not permit the versions of page.
+func (w *fileWriter) stateNewerSettings(page *cellindexv1.ExportBucketResponse) {
+	if page.Configuration.GetRevision() <= w.revision {
+		return
+	}
+	w.revision = page.Configuration.Revision
+	newer := cmp.Or(index.ExtractFurtherSettings(page.Configuration), &cellindexv1.BucketConfiguration{})
+	newer.Revision = w.revision
+	next := cmp.Or(w.heldLine, w.settings)
+	next.BucketVersioning, next.BucketConfiguration = page.Versioning, newer
 }
 
 // stateCount makes the counts add up to totalCount, in the first line that is not yet encoded.
