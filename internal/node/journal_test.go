@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -221,6 +222,40 @@ func TestReplicaThatAnOperatorArchivesAfterACrashSurvivesTheNextStart(t *testing
 			})
 		})
 	}
+}
+
+func TestArchiveWithAnyNameSurvivesTheNextStart(t *testing.T) {
+	for _, path := range []string{testArchivePath + ".before-restart", "/data/archive/2027/01/cell-001.1"} {
+		t.Run(path, func(t *testing.T) {
+			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				r.writeOnlyToAAndB("first-key")
+				r.b.requireOnlyInJournal("first-key")
+				_, err := vfs.Clone(r.b.disk, r.b.disk, testReplicaPath, path)
+				require.NoError(t, errors.Join(err, r.b.disk.RemoveAll(testReplicaPath)))
+				r.a.start()
+				r.b.start()
+				r.waitUntilHealthy()
+				require.NoError(t, r.b.node.Close())
+				_, err = vfs.Clone(r.b.disk, r.b.disk, path, testArchivePath)
+				require.NoError(t, errors.Join(err, r.b.disk.RemoveAll(testJournalPath)))
+				requireKeyInArchive(t, r.b.disk, "first-key")
+			})
+		})
+	}
+}
+
+func TestShutdownFailsIfAReplicaStillNeedsTheJournal(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		require.NoError(t, r.putObject(testCell, "first-key"))
+		time.Sleep(time.Second)
+		r.b.requireOnlyInJournal("first-key")
+		r.b.disk.fault.Store(&writeFault{testReplicaPath, func() error { return syscall.ENOSPC }})
+		require.ErrorContains(t, r.b.node.Shutdown(t.Context()), "[cell-001.1] are incomplete without journal/")
+		r.b.requireOnlyInJournal("first-key")
+
+		require.NoError(t, r.c.node.Shutdown(t.Context()))
+		require.NotEmpty(t, r.c.findFilesContaining(testReplicaPath, "first-key"))
+	})
 }
 
 func TestReplicaThatIsArchivedDuringReadErrorsStaysReadable(t *testing.T) {

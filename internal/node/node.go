@@ -46,6 +46,7 @@ import (
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/crashlog"
 	"github.com/vokara/cellindex/internal/storage/directio"
+	"github.com/vokara/cellindex/internal/storage/raftlog"
 	"github.com/vokara/cellindex/internal/storage/shipping"
 )
 
@@ -62,6 +63,7 @@ type Node struct {
 	loop      *scheduling.Loop
 	logWrites *directio.Queue
 	directory *datadir.Directory
+	journal   *raftlog.Journal
 	maps      *mapstore.Store
 	fences    *fence.Store
 	dialer    transport.Dialer
@@ -149,7 +151,8 @@ func (n *Node) Address() string { return n.self.Address }
 func (n *Node) Shutdown(ctx context.Context) error {
 	n.host.TransferLeaderships(ctx)
 	concurrent.Sleep(ctx, redirectPeriod)
-	return n.Close()
+	closeErr := n.Close()
+	return errors.Join(closeErr, replicadir.CheckLogsAreComplete(n.directory, n.journal))
 }
 
 // Close stops the node without transferring leaderships. It is idempotent.
@@ -326,14 +329,14 @@ func (n *Node) openHost() (err error) {
 		GetQueueDelay:      func(id routing.CellID) time.Duration { return n.calls.GetQueueDelay(id) },
 	}
 	shared.Ticker.BeforeTick = n.config.BeforeTick
-	journal := replicadir.OpenJournal(n.directory, n.loop, n.logWrites, n.config.Logger)
-	n.closeOnExit(journal)
+	n.journal = replicadir.OpenJournal(n.directory, n.loop, n.logWrites, n.config.Logger)
+	n.closeOnExit(n.journal)
 	n.host, err = replicahost.Open(replicahost.Config{
 		Replicas:            shared,
 		Self:                n.self,
 		Directory:           n.directory,
 		Engine:              n.engine,
-		Journal:             journal,
+		Journal:             n.journal,
 		Maps:                n.maps,
 		Fences:              n.fences,
 		Disk:                n.disk,

@@ -20,6 +20,28 @@ func (d *Directory) ListArchives() ([]ReplicaName, error) {
 	return names, err
 }
 
+// FindArchivePaths returns each directory below the archive that has an entry with markerName, whatever its own name.
+func (d *Directory) FindArchivePaths(markerName string) ([]string, error) {
+	const maxDepth = 8 // It ends a cycle of symbolic links.
+	return d.findMarkedDirectories(d.Path(archiveName), markerName, maxDepth)
+}
+
+func (d *Directory) findMarkedDirectories(path, markerName string, maxDepth int) (paths []string, _ error) {
+	info, err := d.fs.Stat(path)
+	if errors.Is(err, os.ErrNotExist) || maxDepth == 0 || (err == nil && !info.IsDir()) {
+		return nil, nil
+	}
+	names, err := d.fs.List(path)
+	if slices.Contains(names, markerName) {
+		return []string{path}, nil
+	}
+	for _, name := range names {
+		found, searchErr := d.findMarkedDirectories(d.fs.PathJoin(path, name), markerName, maxDepth-1)
+		paths, err = append(paths, found...), errors.Join(err, searchErr)
+	}
+	return paths, err
+}
+
 // ArchivePath returns the path of an archived replica.
 func (d *Directory) ArchivePath(name ReplicaName) string { return d.Path(archiveName, name.String()) }
 

@@ -2,8 +2,10 @@ package replicadir
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -43,9 +45,9 @@ func OpenJournal(
 // completeArchives serves a replica that an operator has moved or copied to the archive after a crash. It must precede
 // the node's use of the journal, which drops or advances that replica's stream.
 func completeArchives(directory *datadir.Directory, logger *slog.Logger) error {
-	names, err := directory.ListArchives()
-	for _, name := range names {
-		archive := Directory{directory.FS(), directory.ArchivePath(name)}
+	paths, err := directory.FindArchivePaths(logName)
+	for _, path := range paths {
+		archive := Directory{directory.FS(), path}
 		isIncomplete, archiveErr := raftlog.NeedsJournal(archive.FS, archive.joinPath(logName))
 		if !isIncomplete && archiveErr == nil {
 			continue
@@ -58,6 +60,19 @@ func completeArchives(directory *datadir.Directory, logger *slog.Logger) error {
 		err = errors.Join(err, archive.saveJournalIfFailed(journal, archiveErr, logger), journal.Close())
 	}
 	return err
+}
+
+// CheckLogsAreComplete fails if a replica of directory still depends on journal. Every log must be closed.
+func CheckLogsAreComplete(directory *datadir.Directory, journal *raftlog.Journal) error {
+	names, err := directory.ListReplicas()
+	names = slices.DeleteFunc(names, func(name datadir.ReplicaName) bool {
+		return !journal.HasStream(directory.FS().PathJoin(directory.ReplicaPath(name), logName))
+	})
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	return fmt.Errorf("the replicas %v are incomplete without %s/, as after a crash: keep it with them, "+
+		"or repair the disk and start and stop the node again", names, datadir.JournalName)
 }
 
 // ReadJournal opens the journal of the data directory at path without a node. It takes no writes.
