@@ -26,6 +26,7 @@ Without --discard, the command prints its plan, changes nothing and exits 3. It
 is refused while a majority of intact voters is reachable, while most of the region
 is not, and while a missing node is paused or reachable from anywhere. The plan says
 if it also needs --confirm-stopped, and --keep-uncommitted or --discard-uncommitted.
+If the backup is newer than every replica, or unreadable, only --from selects one.
 
 With --from-archive, a replica that returned after an earlier recovery replaces the
 cell's replicas, even if they serve. They are archived in turn.`,

@@ -105,6 +105,13 @@ func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) err
 		})
 	}
 	sections = append(sections, tabulateUncommittedWrites(plan.UncommittedWrites, maxPrintedKeyCount)...)
+	if plan.NewerBackup != "" && !plan.Applied {
+		sections = append(sections, table{
+			{"Before you use a replica: " + plan.NewerBackup + "."},
+			{"To keep what the backup has, run this instead:"},
+			{"  cellindex cell restore " + plan.Cell},
+		})
+	}
 	switch {
 	case plan.BackupTime != nil:
 		sections = append(sections, summarizeRestoration(plan))
@@ -130,9 +137,6 @@ func describeLocationRisk(plan *cellindexv1.CellRecoveryPlan) []table {
 		rows.addRow("Check whether a collector has freed the garbage of any lost write.")
 	default:
 		return nil
-	}
-	if plan.Source != nil {
-		rows.addRow("If the cell has a later backup, 'cellindex cell restore' can avoid that.")
 	}
 	return []table{rows}
 }

@@ -37,12 +37,11 @@ func (s *recoveryService) RecoverCell(
 	ctx context.Context,
 	request *cellindexv1.RecoverCellRequest,
 ) (*cellindexv1.CellRecoveryPlan, error) {
-	plan, err := s.attemptRecovery(ctx, request, nil)
-	failure, hasMissedRoutes := errors.AsType[*recovery.RoutesChangedError](err)
-	if !hasMissedRoutes {
+	plan, err := s.attemptRecovery(ctx, request)
+	if _, isOutdated := errors.AsType[*recovery.OutdatedPlanError](err); !isOutdated {
 		return plan, err
 	}
-	plan, err = s.attemptRecovery(ctx, request, failure)  // The cell is fenced now, so no further move starts.
+	plan, err = s.attemptRecovery(ctx, request)
 	if grpcstatus.Code(err) == codes.FailedPrecondition { // A refusal would claim that nothing has changed.
 		return nil, grpcstatus.Errorf(codes.Aborted,
 			"%s is fenced, so repeat the command: %s", request.Cell, grpcstatus.Convert(err).Message())
@@ -51,7 +50,7 @@ func (s *recoveryService) RecoverCell(
 }
 
 func (s *recoveryService) attemptRecovery(
-	ctx context.Context, request *cellindexv1.RecoverCellRequest, failedAttempt *recovery.RoutesChangedError,
+	ctx context.Context, request *cellindexv1.RecoverCellRequest,
 ) (*cellindexv1.CellRecoveryPlan, error) {
 	region, err := s.node.observeRegion(ctx)
 	if err != nil {
@@ -67,7 +66,6 @@ func (s *recoveryService) attemptRecovery(
 			"the control cell is rebuilt without data loss by cellindex control recover",
 		)
 	}
-	region.FailedAttempt = failedAttempt
 	return region.RecoverCell(ctx, cell, request)
 }
 

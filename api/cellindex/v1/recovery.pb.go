@@ -345,7 +345,7 @@ type RecoverCellRequest struct {
 	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Must equal the plan's discarded_nodes, unless dry_run is set.
 	DiscardedNodes []string `protobuf:"bytes,3,rep,name=discarded_nodes,json=discardedNodes,proto3" json:"discarded_nodes,omitempty"`
-	// The node whose replica to use, instead of the most complete one.
+	// The node whose replica to use, instead of the most complete one. Required if the plan has newer_backup.
 	SourceNode string `protobuf:"bytes,4,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
 	// Replace the cell's replicas, even if they serve, by the archived one with this
 	// name. "newest" selects the most complete one.
@@ -477,7 +477,7 @@ type CellRecoveryPlan struct {
 	Voters []string `protobuf:"bytes,8,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Absent if source has none.
 	UncommittedWrites *UncommittedWrites `protobuf:"bytes,11,opt,name=uncommitted_writes,json=uncommittedWrites,proto3" json:"uncommitted_writes,omitempty"`
-	// The protocol version of the new incarnation. 0 in the plan of a release before version 5.
+	// The protocol version of the new incarnation.
 	ProtocolVersion uint32 `protobuf:"varint,12,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Present if the cell is restored. The backup has every write that was acknowledged before it.
 	BackupTime *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
@@ -487,8 +487,10 @@ type CellRecoveryPlan struct {
 	UnverifiedLocationRisk string `protobuf:"bytes,13,opt,name=unverified_location_risk,json=unverifiedLocationRisk,proto3" json:"unverified_location_risk,omitempty"`
 	// The region has Handovers.unlisted, so buckets can refuse writes until UpdateRetentionRequest.confirm_owners.
 	NeedsOwnerConfirmation bool `protobuf:"varint,14,opt,name=needs_owner_confirmation,json=needsOwnerConfirmation,proto3" json:"needs_owner_confirmation,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Why the backup has or can have writes that every replica lacks, or empty. RecoverCell then needs source_node.
+	NewerBackup   string `protobuf:"bytes,15,opt,name=newer_backup,json=newerBackup,proto3" json:"newer_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellRecoveryPlan) Reset() {
@@ -631,6 +633,13 @@ func (x *CellRecoveryPlan) GetNeedsOwnerConfirmation() bool {
 		return x.NeedsOwnerConfirmation
 	}
 	return false
+}
+
+func (x *CellRecoveryPlan) GetNewerBackup() string {
+	if x != nil {
+		return x.NewerBackup
+	}
+	return ""
 }
 
 // UncommittedWrites are the writes at the end of a replica's log that are not known to be committed.
@@ -1332,7 +1341,7 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\rstopped_nodes\x18\x06 \x03(\tR\fstoppedNodes\x12U\n" +
 	"\x12uncommitted_action\x18\a \x01(\x0e2&.cellindex.v1.UncommittedWrites.ActionR\x11uncommittedAction\x12>\n" +
 	"\x1baccept_unverified_locations\x18\b \x01(\bR\x19acceptUnverifiedLocations\x124\n" +
-	"\x16accept_freed_locations\x18< \x01(\bR\x14acceptFreedLocations\"\x83\b\n" +
+	"\x16accept_freed_locations\x18< \x01(\bR\x14acceptFreedLocations\"\xa6\b\n" +
 	"\x10CellRecoveryPlan\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12>\n" +
@@ -1351,7 +1360,8 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"backupTime\x12.\n" +
 	"\x13freed_location_risk\x18< \x01(\tR\x11freedLocationRisk\x128\n" +
 	"\x18unverified_location_risk\x18\r \x01(\tR\x16unverifiedLocationRisk\x128\n" +
-	"\x18needs_owner_confirmation\x18\x0e \x01(\bR\x16needsOwnerConfirmation\x1a\xb9\x01\n" +
+	"\x18needs_owner_confirmation\x18\x0e \x01(\bR\x16needsOwnerConfirmation\x12!\n" +
+	"\fnewer_backup\x18\x0f \x01(\tR\vnewerBackup\x1a\xb9\x01\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1c\n" +

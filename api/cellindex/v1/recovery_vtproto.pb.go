@@ -215,6 +215,7 @@ func (m *CellRecoveryPlan) CloneVT() *CellRecoveryPlan {
 	r.FreedLocationRisk = m.FreedLocationRisk
 	r.UnverifiedLocationRisk = m.UnverifiedLocationRisk
 	r.NeedsOwnerConfirmation = m.NeedsOwnerConfirmation
+	r.NewerBackup = m.NewerBackup
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*CellRecoveryPlan_Replica, len(rhs))
 		for k, v := range rhs {
@@ -774,6 +775,9 @@ func (this *CellRecoveryPlan) EqualVT(that *CellRecoveryPlan) bool {
 		return false
 	}
 	if this.NeedsOwnerConfirmation != that.NeedsOwnerConfirmation {
+		return false
+	}
+	if this.NewerBackup != that.NewerBackup {
 		return false
 	}
 	if !(*timestamppb1.Timestamp)(this.BackupTime).EqualVT((*timestamppb1.Timestamp)(that.BackupTime)) {
@@ -1558,6 +1562,13 @@ func (m *CellRecoveryPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if len(m.NewerBackup) > 0 {
+		i -= len(m.NewerBackup)
+		copy(dAtA[i:], m.NewerBackup)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NewerBackup)))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.NeedsOwnerConfirmation {
 		i--
@@ -2353,6 +2364,10 @@ func (m *CellRecoveryPlan) SizeVT() (n int) {
 	}
 	if m.NeedsOwnerConfirmation {
 		n += 2
+	}
+	l = len(m.NewerBackup)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BackupTime != nil {
 		l = (*timestamppb1.Timestamp)(m.BackupTime).SizeVT()
@@ -4163,6 +4178,38 @@ func (m *CellRecoveryPlan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsOwnerConfirmation = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewerBackup", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewerBackup = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackupTime", wireType)

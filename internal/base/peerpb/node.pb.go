@@ -1232,9 +1232,12 @@ type Fence struct {
 	// Distinguishes the recoveries that have proposed the same incarnation.
 	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Absent if unknown.
-	Claims        *SpanClaims `protobuf:"bytes,4,opt,name=claims,proto3" json:"claims,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Claims *SpanClaims `protobuf:"bytes,4,opt,name=claims,proto3" json:"claims,omitempty"`
+	// Set by the recovery that most nodes have stored this fence for, once it has given up without starting the
+	// incarnation. It is the highest earlier fence whose incarnation can have run, or 0.
+	LastUsedIncarnation *uint64 `protobuf:"varint,8,opt,name=last_used_incarnation,json=lastUsedIncarnation,proto3,oneof" json:"last_used_incarnation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
@@ -1293,6 +1296,13 @@ func (x *Fence) GetClaims() *SpanClaims {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *Fence) GetLastUsedIncarnation() uint64 {
+	if x != nil && x.LastUsedIncarnation != nil {
+		return *x.LastUsedIncarnation
+	}
+	return 0
 }
 
 // SpanClaims lists the keys that an incarnation can serve or dispute without the routing map naming its cell.
@@ -2494,12 +2504,14 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"unresolved\x18\x03 \x01(\bR\n" +
 	"unresolved\"S\n" +
 	"\x16PushRoutingMapResponse\x129\n" +
-	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\x95\x01\n" +
+	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\xe8\x01\n" +
 	"\x05Fence\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x125\n" +
-	"\x06claims\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.SpanClaimsR\x06claimsJ\x04\b\x05\x10\b\"Y\n" +
+	"\x06claims\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.SpanClaimsR\x06claims\x127\n" +
+	"\x15last_used_incarnation\x18\b \x01(\x04H\x00R\x13lastUsedIncarnation\x88\x01\x01B\x18\n" +
+	"\x16_last_used_incarnationJ\x04\b\x05\x10\b\"Y\n" +
 	"\n" +
 	"SpanClaims\x12(\n" +
 	"\x05spans\x18\x01 \x03(\v2\x12.cellindex.v1.SpanR\x05spans\x12!\n" +
@@ -2710,6 +2722,7 @@ func file_internal_base_peerpb_node_proto_init() {
 	file_internal_base_peerpb_backup_proto_init()
 	file_internal_base_peerpb_cell_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
+	file_internal_base_peerpb_node_proto_msgTypes[15].OneofWrappers = []any{}
 	file_internal_base_peerpb_node_proto_msgTypes[22].OneofWrappers = []any{
 		(*ChangeCellRequest_ReplaceMember_)(nil),
 		(*ChangeCellRequest_CancelReplacement_)(nil),

@@ -467,6 +467,10 @@ func (m *Fence) CloneVT() *Fence {
 	r.Incarnation = m.Incarnation
 	r.Nonce = m.Nonce
 	r.Claims = m.Claims.CloneVT()
+	if rhs := m.LastUsedIncarnation; rhs != nil {
+		tmpVal := *rhs
+		r.LastUsedIncarnation = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1524,6 +1528,9 @@ func (this *Fence) EqualVT(that *Fence) bool {
 		return false
 	}
 	if !this.Claims.EqualVT(that.Claims) {
+		return false
+	}
+	if p, q := this.LastUsedIncarnation, that.LastUsedIncarnation; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3420,6 +3427,11 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastUsedIncarnation != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LastUsedIncarnation))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Claims != nil {
 		size, err := m.Claims.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4880,6 +4892,9 @@ func (m *Fence) SizeVT() (n int) {
 	if m.Claims != nil {
 		l = m.Claims.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastUsedIncarnation != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LastUsedIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8532,6 +8547,26 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUsedIncarnation", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastUsedIncarnation = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

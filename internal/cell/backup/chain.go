@@ -78,8 +78,33 @@ func (b CellBackup) FindChain(ctx context.Context, instant WallTime) (Chain, err
 	if err != nil {
 		return Chain{}, err
 	}
+	if instant == EndOfTime {
+		return b.findChainIn(ctx, stored, instant)
+	}
+	starts, err := b.ListIncarnationStarts(ctx)
+	if err != nil {
+		return Chain{}, err
+	}
+	best, err := b.findContinuousChain(ctx, stored, instant)
+	if err != nil || !beginsAfter(starts, best.Snapshot.Incarnation, instant) {
+		return best, err
+	}
+	// Either that snapshot is dated by a slow clock, or its incarnation by a fast one.
+	stored.Snapshots = slices.DeleteFunc(stored.Snapshots, func(name SnapshotName) bool {
+		return beginsAfter(starts, name.Incarnation, instant)
+	})
+	earlier, err := b.findContinuousChain(ctx, stored, instant)
+	hasNoEarlierLog := errors.Is(err, ErrNotRestorable) || (err == nil && earlier.LastTime <= instant)
+	if hasNoEarlierLog && best.measureSilence(instant) <= MaxClockSkew {
+		return best, nil
+	}
+	return earlier, err
+}
+
+// findContinuousChain compares the chains of the last incarnation that has a snapshot before instant.
+func (b CellBackup) findContinuousChain(ctx context.Context, stored Inventory, instant WallTime) (Chain, error) {
 	best, err := b.findChainIn(ctx, stored, instant)
-	for other := best; err == nil && instant != EndOfTime && best.measureSilence(instant) > MaxClockSkew; {
+	for other := best; err == nil && best.measureSilence(instant) > MaxClockSkew; {
 		// A clock that goes back starts a new continuousSince.
 		stored.Snapshots = stored.Snapshots[:slices.IndexFunc(stored.Snapshots, func(name SnapshotName) bool {
 			return name.ContinuousSince == other.Snapshot.ContinuousSince

@@ -89,6 +89,12 @@ func (r *Region) FindEnds(ctx context.Context, routingMap *routing.Map) ([]End, 
 	return ends, nil
 }
 
+// FindEnd returns the end of one cell's backup. Like FindEnds, it relies on listings.
+func (r *Region) FindEnd(ctx context.Context, id routing.CellID) (End, error) {
+	newest, err := r.OpenCell(id).findLastChain(ctx)
+	return r.describeEnd(newest), err
+}
+
 // FindLaterEnd returns the end of a cell's backup, and whether it is intact and has advanced since earlier.
 func (r *Region) FindLaterEnd(ctx context.Context, id routing.CellID, earlier End) (_ End, hasAdvanced bool, _ error) {
 	newest, err := r.OpenCell(id).findLastChain(ctx)

@@ -56,6 +56,13 @@ func FindDiscardTime(starts []IncarnationStart, incarnation uint64) WallTime {
 	return discardTime
 }
 
+// beginsAfter reports whether starts date incarnation after instant.
+func beginsAfter(starts []IncarnationStart, incarnation uint64, instant WallTime) bool {
+	return slices.ContainsFunc(starts, func(s IncarnationStart) bool {
+		return s.Incarnation == incarnation && !s.IsUndated && s.Time > instant
+	})
+}
+
 // IsContradictedBy reports whether committed dates the incarnation of s differently. A region begins each
 // incarnation once, so s is then from a copy of the region.
 func (s IncarnationStart) IsContradictedBy(committed []IncarnationStart) bool {

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -122,7 +123,9 @@ func (s *Service) CommitRetention(
 	}
 	o, err := s.commitSettings(ctx, leadership,
 		func(o Observation, previous *cellindexv1.RetentionSettings) (*cellindexv1.RetentionSettings, error) {
-			return o.prepareUpdate(ctx, request, previous, s.config.WallClock)
+			nodes := slices.DeleteFunc(o.Map.Nodes(), func(node routing.Node) bool { return o.Reports[node.Name] == nil })
+			wallClock := peer.CorrectClock(ctx, s.config.Pool, o.Map.RegionID(), nodes, s.config.WallClock)
+			return o.prepareUpdate(ctx, request, previous, wallClock)
 		})
 	if err != nil {
 		return nil, err

@@ -1,7 +1,10 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -14,24 +17,29 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 )
 
-// RoutesChangedError reports a plan that may have missed a move or a handover. Most nodes have stored its fence,
-// so no other command starts that incarnation.
-type RoutesChangedError struct{ unusedFence, previousFence uint64 }
+// OutdatedPlanError reports that the cell has changed between its inspection and its fence. That fence has stopped
+// the changes, so a repetition can succeed.
+type OutdatedPlanError struct{ message string }
 
-func (e *RoutesChangedError) Error() string { return e.GRPCStatus().Message() }
+func (e *OutdatedPlanError) Error() string { return e.message }
 
 // GRPCStatus has the code Aborted.
-func (*RoutesChangedError) GRPCStatus() *grpcstatus.Status {
-	return grpcstatus.New(codes.Aborted, "the routes of the cell have changed during its recovery: repeat the command")
+func (e *OutdatedPlanError) GRPCStatus() *grpcstatus.Status {
+	return grpcstatus.New(codes.Aborted, e.message)
 }
 
 // mayHaveSuccessor reports whether a later incarnation than that of the source can have run.
 func (p *Restart) mayHaveSuccessor() bool {
-	fence := p.inventory.fence.GetIncarnation()
-	if failed := p.region.FailedAttempt; failed != nil && failed.unusedFence == fence {
-		fence = failed.previousFence
-	}
-	return p.state.Incarnation != 0 && uint64(p.state.Incarnation) < fence
+	return p.state.Incarnation != 0 && uint64(p.state.Incarnation) < p.inventory.getLastUsedFence()
+}
+
+// abandonFence records that the incarnation never runs, and returns cause. Most nodes must have stored the fence for
+// p, so that no other command starts that incarnation, and an inspection since then must have found no later one.
+func (p *Restart) abandonFence(ctx context.Context, cause error) error {
+	r, s := p.region, p.inventory
+	r.Fences.Abandon(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), s.cell, p.Summary.Incarnation,
+		s.getLastUsedFence())
+	return cause
 }
 
 // Fence checks the confirmation, and stores the incarnation as the cell's fence on most nodes.
@@ -57,10 +65,14 @@ func (p *Restart) Fence(ctx context.Context) error {
 			"%d of %d nodes have stored incarnation %d of %s for this command, expected more than half: repeat it",
 			len(mapVersions), r.Map.NodeCount(), incarnation, id)
 	}
-	if err := r.checkUnchanged(ctx, s); err != nil {
+	err := r.checkUnchanged(ctx, s)
+	if _, isOutdated := errors.AsType[*OutdatedPlanError](err); err != nil && !isOutdated {
 		return err
 	}
-	return p.checkRoutes(ctx, mapVersions)
+	if err = cmp.Or(err, p.checkRoutes(ctx, mapVersions)); err != nil {
+		return p.abandonFence(ctx, err)
+	}
+	return nil
 }
 
 // checkUnchanged inspects the nodes of planned again.
@@ -72,23 +84,25 @@ func (r Region) checkUnchanged(ctx context.Context, planned cellInventory) error
 				"%s has become unreachable during the recovery of %s: repeat the command", node, planned.cell)
 		}
 	}
+	newest := planned.findNewestDescriptor()
 	for _, c := range current.copies {
-		if !planned.coversCopy(c) {
-			return grpcstatus.Errorf(codes.Aborted, "%s has reached incarnation %d and index %d of %s since it was "+
-				"inspected: run 'cellindex cell recover %s', unless the cell serves",
-				c.node.Name, c.Manifest.Cell.GetIncarnation(), c.LastIndex, planned.cell, planned.cell)
+		if incarnation := c.Manifest.Cell.GetIncarnation(); incarnation > newest.GetIncarnation() {
+			return grpcstatus.Errorf(codes.Aborted, "%s has reached incarnation %d of %s since it was inspected: "+
+				"repeat the command, unless the cell serves", c.node.Name, incarnation, planned.cell)
 		}
+	}
+	if index := slices.IndexFunc(current.copies, planned.lacksWritesOf); index >= 0 {
+		return &OutdatedPlanError{fmt.Sprintf("%s has reached index %d of %s since it was inspected: "+
+			"run 'cellindex cell recover %[3]s', unless the cell serves",
+			current.copies[index].node.Name, current.copies[index].LastIndex, planned.cell)}
 	}
 	return nil
 }
 
-// coversCopy reports whether a plan that is based on s accounts for the writes of c.
-func (s cellInventory) coversCopy(c replicaCopy) bool {
-	if c.Manifest.Cell.GetIncarnation() > s.findNewestDescriptor().GetIncarnation() {
-		return false
-	}
+// lacksWritesOf reports whether a plan that is based on s does not account for the writes of c.
+func (s cellInventory) lacksWritesOf(c replicaCopy) bool {
 	latest, found := s.findMostCompleteCopy("")
-	return s.mayBeServing || c.LastIndex == 0 || (found && compareCompleteness(c, latest) <= 0)
+	return !s.mayBeServing && c.LastIndex > 0 && (!found || compareCompleteness(c, latest) > 0)
 }
 
 // checkRoutes takes the map version that each node had when it stored the fence.
@@ -109,7 +123,7 @@ func (p *Restart) checkRoutes(ctx context.Context, mapVersions map[string]routin
 	// Likewise, a demotion follows the record of its handover.
 	if !slices.Equal(listCellRoutes(newest.Current(), id), listCellRoutes(r.Map, id)) ||
 		!readHandovers(newest.Current()).EqualVT(readHandovers(r.Map)) {
-		return &RoutesChangedError{p.Summary.Incarnation, p.inventory.fence.GetIncarnation()}
+		return &OutdatedPlanError{"the routes of the cell have changed during its recovery: repeat the command"}
 	}
 	return nil
 }

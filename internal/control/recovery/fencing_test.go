@@ -29,6 +29,7 @@ type scriptedHost struct {
 	beforeInspection func()
 	hasFence         bool
 	recovered        *peerpb.RecoverReplicaRequest
+	orderErr         error
 }
 
 func (h *scriptedHost) InspectReplicas(context.Context, *peerpb.HostTarget) (*peerpb.InspectReplicasResponse, error) {
@@ -65,7 +66,7 @@ func (h *scriptedHost) RecoverReplica(
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.recovered = request
-	return &peerpb.RecoverReplicaResponse{}, nil
+	return &peerpb.RecoverReplicaResponse{}, h.orderErr
 }
 
 // newInspection returns voter 1 of cell 1.
@@ -142,6 +143,39 @@ func TestRecoveryDiscardsNoReplicaThatStartedAfterItsInspection(t *testing.T) {
 	}
 }
 
+func TestRepetitionOfAnAbortedRecoveryKnowsThatItsIncarnationNeverRan(t *testing.T) {
+	for _, step := range []string{"fence", "order"} {
+		t.Run(step, func(t *testing.T) {
+			host := &scriptedHost{replicas: newInspection(t, 1, 10, 3)}
+			host.beforeInspection = func() {
+				if step == "fence" && host.hasFence {
+					host.hasFence = false
+					host.replicas[0].LastIndex++
+				}
+			}
+			if step == "order" {
+				host.orderErr = grpcstatus.Error(codes.OutOfRange, "the log ends at index 11")
+			}
+			region := startRegion(t, host)
+			for range 2 {
+				host.hasFence = false
+				err := recoverTestCell(t.Context(), region)
+				require.Equal(t, codes.Aborted, grpcstatus.Code(err), err)
+				repetition, err := region.PlanRestart(t.Context(), 1, replicaSource{&cellindexv1.RecoverCellRequest{}})
+				require.NoError(t, err)
+				require.False(t, repetition.mayHaveSuccessor())
+			}
+
+			// The order can have taken effect.
+			host.beforeInspection, host.orderErr = func() {}, grpcstatus.Error(codes.DeadlineExceeded, "no answer")
+			require.ErrorContains(t, recoverTestCell(t.Context(), region), "no answer")
+			repetition, err := region.PlanRestart(t.Context(), 1, replicaSource{&cellindexv1.RecoverCellRequest{}})
+			require.NoError(t, err)
+			require.True(t, repetition.mayHaveSuccessor())
+		})
+	}
+}
+
 func TestRestorationYieldsToAFenceThatRoseDuringItsInspection(t *testing.T) {
 	host := &scriptedHost{}
 	region := startRegion(t, host)
@@ -210,7 +244,7 @@ func TestRecoveryFailsIfAHandoverPrecedesItsFence(t *testing.T) {
 		later, err := region.Map.Apply(routing.Change{ControlBackup: state})
 		require.NoError(t, errors.Join(err, host.Set(later)))
 
-		_, isRepeated := errors.AsType[*RoutesChangedError](recoverTestCell(t.Context(), region))
+		_, isRepeated := errors.AsType[*OutdatedPlanError](recoverTestCell(t.Context(), region))
 		require.Equal(t, handovers != nil, isRepeated)
 		require.Equal(t, handovers != nil, host.recovered == nil)
 	}

@@ -29,7 +29,7 @@ type cellInventory struct {
 	// mappedNodes host the cell according to the routing map.
 	mappedNodes    []string
 	reachableNodes map[string]routing.Node
-	// protocolVersions has that of each reachable node, or 0 before version 5.
+	// protocolVersions has that of each reachable node.
 	protocolVersions map[string]uint32
 	// copies is sorted by node and sequence.
 	copies []replicaCopy
@@ -41,6 +41,14 @@ type cellInventory struct {
 
 func (s cellInventory) isFenced(incarnation uint64) bool {
 	return incarnation < s.fence.GetIncarnation()
+}
+
+// getLastUsedFence returns the highest fence whose incarnation can have run, or 0.
+func (s cellInventory) getLastUsedFence() uint64 {
+	if s.fence != nil && s.fence.LastUsedIncarnation != nil {
+		return *s.fence.LastUsedIncarnation
+	}
+	return s.fence.GetIncarnation()
 }
 
 func (s cellInventory) listReachableNodes() []routing.Node {

@@ -159,7 +159,7 @@ func (r Region) readStoppedCell(
 	inventory := r.inspectNodes(ctx, id, nodes)
 	if source, found := inventory.findMostCompleteCopy(""); found {
 		if state, err := source.parseState(id); err == nil {
-			state.IsFenced = inventory.isFenced(uint64(state.Incarnation))
+			state.IsFenced = uint64(state.Incarnation) < inventory.getLastUsedFence()
 			return state, state.IsFenced && inventory.canReplicaReturn()
 		}
 	}

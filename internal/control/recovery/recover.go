@@ -2,10 +2,12 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -36,7 +38,7 @@ func (r Region) RecoverCell(
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	// A repetition cannot tell the fence of an abandoned command from that of a lost incarnation.
+	// A repetition cannot tell the fence of an interrupted command from that of a lost incarnation.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), applyTimeout)
 	defer cancel()
 	err = restart.Fence(ctx)
@@ -88,7 +90,11 @@ func (p *Restart) recoverReplica(ctx context.Context, effects kv.Batch) error {
 	}
 	order.Target.TermStarts = source.termStarts
 	if _, err := peerpb.NewHostServiceClient(connection).RecoverReplica(ctx, order); err != nil {
-		return fmt.Errorf("recover %s on %s: %s", id, source.node.Name, grpcstatus.Convert(err).Message())
+		message := fmt.Sprintf("recover %s on %s: %s", id, source.node.Name, grpcstatus.Convert(err).Message())
+		if grpcstatus.Code(err) == codes.OutOfRange { // The node has left the replica unchanged.
+			return p.abandonFence(ctx, &OutdatedPlanError{message})
+		}
+		return errors.New(message)
 	}
 	r.waitUntilStarted(ctx, id, source.node)
 	return nil

@@ -96,7 +96,7 @@ func (s cellInventory) findNewestDescriptor() (newest *peerpb.CellDescriptor) {
 
 // findLatestIncarnation returns the latest that can have served, or 0.
 func (s cellInventory) findLatestIncarnation() uint64 {
-	return max(s.fence.GetIncarnation(), s.findNewestDescriptor().GetIncarnation())
+	return max(s.getLastUsedFence(), s.findNewestDescriptor().GetIncarnation())
 }
 
 func (s cellInventory) hasIntactMajority() bool {

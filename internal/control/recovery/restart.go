@@ -30,6 +30,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/fence"
+	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -42,8 +43,6 @@ type Region struct {
 	Map       *routing.Map
 	Cells     []*status.CellView
 	WallClock func() time.Time
-	// FailedAttempt is nil, or the result of the same command's attempt with an earlier observation.
-	FailedAttempt *RoutesChangedError
 }
 
 // Restart is the plan of a new incarnation.
@@ -79,6 +78,7 @@ func (r Region) planFrom(ctx context.Context, inventory cellInventory, source So
 		return nil, err
 	}
 	p.checkLocations(ctx, 0)
+	p.compareWithBackup(ctx)
 	p.Summary.NeedsOwnerConfirmation = p.findNewestRetention().GetHandovers().GetEpoch() != 0
 	return p, nil
 }
@@ -115,7 +115,8 @@ func (s cellInventory) chooseIncarnation(state sourceState, mapVersion routing.V
 	if next := mapVersion.Next(); state.replica == nil {
 		minimum = (next.ControlEpoch*versionsPerEpoch + next.Sequence) * incarnationsPerVersion
 	}
-	previous := max(s.findLatestIncarnation(), uint64(state.Incarnation), cell.FirstIncarnation)
+	previous := max(s.findNewestDescriptor().GetIncarnation(), s.fence.GetIncarnation(),
+		uint64(state.Incarnation), cell.FirstIncarnation)
 	return cell.AlignIncarnation(minimum, previous)
 }
 
@@ -150,11 +151,14 @@ func (p *Restart) CheckConfirmation() error {
 func (p *Restart) Start(ctx context.Context, startReplicas func(context.Context, kv.Batch) error) error {
 	p.checkLocations(ctx, p.Summary.Incarnation)
 	if err := p.verdict.CheckAccepted(p.source); err != nil {
-		return grpcstatus.Errorf(codes.Aborted, "%s is fenced, so repeat the command: %v", p.inventory.cell, err)
+		return p.abandonFence(ctx,
+			grpcstatus.Errorf(codes.Aborted, "%s is fenced, so repeat the command: %v", p.inventory.cell, err))
 	}
+	r := p.region
+	wallClock := peer.CorrectClock(ctx, r.Pool, r.Map.RegionID(), p.inventory.listReachableNodes(), r.WallClock)
 	effects, err := InitialState{
 		SourceEffects: p.state.effects, Ownership: p.ownership, Retention: p.findNewestRetention(), Verdict: p.verdict,
-		Incarnation: p.Summary.Incarnation, StartTime: p.region.WallClock().UnixNano(),
+		Incarnation: p.Summary.Incarnation, StartTime: wallClock().UnixNano(),
 	}.Encode()
 	if err == nil {
 		err = startReplicas(ctx, effects)

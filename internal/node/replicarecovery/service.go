@@ -148,7 +148,8 @@ func (s *Service) recoverSource(
 	})
 }
 
-// startIncarnation refuses effects that were computed for another end of the log.
+// startIncarnation refuses effects that were computed for another end of the log. Only that error has the code
+// OutOfRange, which tells the caller that the incarnation has not started.
 func startIncarnation(
 	f *replicadir.Files, request *peerpb.RecoverReplicaRequest, termStarts []*peerpb.TermStart,
 ) error {
@@ -158,7 +159,7 @@ func startIncarnation(
 	}
 	if inspection.LastIndex != request.LastIndex {
 		return status.Errorf(
-			codes.Aborted,
+			codes.OutOfRange,
 			"the log ends at index %d, expected %d as when it was inspected",
 			inspection.LastIndex,
 			request.LastIndex,

@@ -37,12 +37,7 @@ func (s *Store) Raise(
 		return stored.CellId == proposed.CellId && stored.Incarnation == proposed.Incarnation &&
 			stored.Nonce == proposed.Nonce
 	}
-	responses := peer.CallAll(ctx, pool, nodes, raiseTimeout, func(
-		ctx context.Context, node routing.Node, connection *grpc.ClientConn,
-	) (*peerpb.ExchangeFencesResponse, error) {
-		request := &peerpb.ExchangeFencesRequest{RegionId: regionID, Node: node.Name, Fences: []*peerpb.Fence{proposed}}
-		return s.exchangeFences(ctx, connection, request)
-	})
+	responses := s.sendFence(ctx, pool, regionID, nodes, proposed)
 	mapVersions := map[string]routing.Version{}
 	for node, response := range responses {
 		if response.IsDurable && slices.ContainsFunc(response.Fences, isProposed) {
@@ -50,6 +45,29 @@ func (s *Store) Raise(
 		}
 	}
 	return mapVersions
+}
+
+// Abandon tells nodes that the incarnation of a successful Raise never starts. One that misses the call only
+// overestimates which incarnations can have run.
+func (s *Store) Abandon(
+	ctx context.Context, pool *transport.Pool, regionID string, nodes []routing.Node,
+	cell routing.CellID, incarnation, lastUsedIncarnation uint64,
+) {
+	if abandoned := s.GetFence(cell).CloneVT(); abandoned.GetIncarnation() == incarnation {
+		abandoned.LastUsedIncarnation = &lastUsedIncarnation
+		s.sendFence(ctx, pool, regionID, nodes, abandoned)
+	}
+}
+
+func (s *Store) sendFence(
+	ctx context.Context, pool *transport.Pool, regionID string, nodes []routing.Node, sent *peerpb.Fence,
+) map[string]*peerpb.ExchangeFencesResponse {
+	return peer.CallAll(ctx, pool, nodes, raiseTimeout, func(
+		ctx context.Context, node routing.Node, connection *grpc.ClientConn,
+	) (*peerpb.ExchangeFencesResponse, error) {
+		request := &peerpb.ExchangeFencesRequest{RegionId: regionID, Node: node.Name, Fences: []*peerpb.Fence{sent}}
+		return s.exchangeFences(ctx, connection, request)
+	})
 }
 
 func (s *Store) exchangeFences(

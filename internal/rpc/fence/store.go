@@ -15,6 +15,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -134,6 +135,7 @@ func mergeFence(known, received *peerpb.Fence) *peerpb.Fence {
 		return nil
 	case received.Incarnation == known.Incarnation:
 		merged.Claims = mergeClaims(known.Claims, received.Claims)
+		merged.LastUsedIncarnation = cmp.Or(merged.LastUsedIncarnation, received.CloneVT().LastUsedIncarnation)
 	}
 	return merged
 }
@@ -159,7 +161,7 @@ func (t *table) withFences(fences []*peerpb.Fence) *table {
 	return next
 }
 
-// hashFence omits the nonce, on which nodes need not agree.
+// hashFence omits the nonce and LastUsedIncarnation, on which nodes need not agree.
 func hashFence(fence *peerpb.Fence) uint64 {
 	hashed := &peerpb.Fence{CellId: fence.CellId, Incarnation: fence.Incarnation, Claims: fence.Claims}
 	encoded, _ := hashed.MarshalVT() // It fails for no message of this type.

@@ -60,8 +60,8 @@ VoteIsNotWitnessed:
 
 RecoveryIgnoresFence:
   package: internal/control/recovery
-  original: max(s.fence.GetIncarnation(), s.findNewestDescriptor().GetIncarnation())
-  replacement: s.findNewestDescriptor().GetIncarnation()
+  original: max(s.findNewestDescriptor().GetIncarnation(), s.fence.GetIncarnation(),
+  replacement: max(s.findNewestDescriptor().GetIncarnation(),
   test_package: internal/node
   tests: TestRecoveryFromAReplicaThatMissedARecoveryGetsALaterIncarnation
 
