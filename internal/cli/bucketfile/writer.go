@@ -68,7 +68,8 @@ func (w *fileWriter) addPage(page *cellindexv1.ExportBucketResponse) error {
 	for _, version := range page.Versions {
 		previous := w.heldLine
 		if w.heldLine = version; previous == nil {
-			version.BucketVersioning, version.BucketConfiguration = w.settings.BucketVersioning, w.settings.BucketConfiguration
+			version.BucketVersioning = w.settings.BucketVersioning
+			version.BucketConfiguration = w.settings.BucketConfiguration
 			version.BucketVersionCount = w.settings.BucketVersionCount
 			continue
 		}

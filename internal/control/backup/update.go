@@ -123,7 +123,7 @@ func (s *Service) CommitRetention(
 	}
 	o, err := s.commitSettings(ctx, leadership,
 		func(o Observation, previous *cellindexv1.RetentionSettings) (*cellindexv1.RetentionSettings, error) {
-			nodes := slices.DeleteFunc(o.Map.Nodes(), func(node routing.Node) bool { return o.Reports[node.Name] == nil })
+			nodes := slices.DeleteFunc(o.Map.Nodes(), func(n routing.Node) bool { return o.Reports[n.Name] == nil })
 			wallClock := peer.CorrectClock(ctx, s.config.Pool, o.Map.RegionID(), nodes, s.config.WallClock)
 			return o.prepareUpdate(ctx, request, previous, wallClock)
 		})

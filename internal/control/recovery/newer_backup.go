@@ -23,10 +23,12 @@ func (p *Restart) compareWithBackup(ctx context.Context) {
 		end, err = stored.FindEnd(ctx, id)
 	}
 	storedEnd := backup.Position{Incarnation: end.Point.GetIncarnation(), Index: end.Point.GetLastIndex()}
+	replicaEnd := backup.Position{Incarnation: latest.Manifest.Cell.GetIncarnation(), Index: latest.LastIndex}
 	switch {
 	case err != nil:
-		p.Summary.NewerBackup = fmt.Sprintf("the backup of %s can be newer than the replica, and is unreadable: %v", id, err)
-	case storedEnd.IsAfter(backup.Position{Incarnation: latest.Manifest.Cell.GetIncarnation(), Index: latest.LastIndex}):
+		p.Summary.NewerBackup = fmt.Sprintf("the backup of %s can be newer than the replica, and is unreadable: %v",
+			id, err)
+	case storedEnd.IsAfter(replicaEnd):
 		p.Summary.NewerBackup = fmt.Sprintf("the backup of %s is newer than the replica: it has the writes until %s",
 			id, backup.FormatTime(end.Time))
 	}

@@ -93,7 +93,8 @@ func (request replicaSource) readState(
 func (request replicaSource) checkConfirmation(summary *cellindexv1.CellRecoveryPlan) error {
 	var backupErr error
 	if summary.NewerBackup != "" && request.SourceNode == "" {
-		backupErr = fmt.Errorf("%s. Use 'cellindex cell restore', or name the replica's node in --from", summary.NewerBackup)
+		backupErr = fmt.Errorf("%s. Use 'cellindex cell restore', or name the replica's node in --from",
+			summary.NewerBackup)
 	}
 	return errors.Join(backupErr, checkDiscardedNodes(summary, request.DiscardedNodes),
 		CheckUncommittedAction(summary.UncommittedWrites, request.UncommittedAction))

@@ -206,7 +206,8 @@ func (l *Load) expireVersion(ctx context.Context, target protectedVersion) error
 		if !l.expectsRestores.Load() || !errors.Is(err, cellindexv1.Error_PRECONDITION_FAILED) {
 			return err
 		}
-		_, markerErr := l.getVersion(context.WithoutCancel(ctx), protectedVersion{key: target.key, id: marker.VersionId})
+		added := protectedVersion{key: target.key, id: marker.VersionId}
+		_, markerErr := l.getVersion(context.WithoutCancel(ctx), added)
 		if !errors.Is(markerErr, cellindexv1.Error_NO_SUCH_VERSION) {
 			return err
 		}
