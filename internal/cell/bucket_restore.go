@@ -62,6 +62,50 @@ func (r BucketRestorer) IsUnfinished(start routing.Position, targetTime time.Tim
 	return isUnfinished, err
 }
 
+// IsPending reports whether a restore to targetTime is reserved or unfinished in the first partition of a bucket.
+func (r BucketRestorer) IsPending(key routing.Key, targetTime time.Time) (isPending bool, _ error) {
+	err := r.ReadPartition(key.Start(), func(view kv.Reader) (err error) {
+		if isPending, err = index.IsRestoreUnfinished(view, key.Start(), targetTime); err == nil && !isPending {
+			isPending, err = index.IsRestoreHeld(view, key.Start(), targetTime)
+		}
+		return err
+	})
+	return isPending, err
+}
+
+// GetAdoptions returns a channel that has an element after a partition has adopted a running restore.
+func (r BucketRestorer) GetAdoptions() <-chan struct{} { return r.partitions.baselines.adoptions }
+
+// ConfirmState lets a recovered first partition learn from the others which restore is unfinished.
+func (r BucketRestorer) ConfirmState(ctx context.Context, order index.RestoreOrder) error {
+	if status, err := r.partitions.readStatus(order.GetStart()); err != nil || !status.NeedsExchange {
+		return err
+	}
+	return r.publishRestore(ctx, order)
+}
+
+// ReserveRestore returns once every partition withholds its garbage and keeps its bounds for order.
+func (r BucketRestorer) ReserveRestore(ctx context.Context, order index.RestoreOrder) error {
+	return r.commitPhase(ctx, order, func(transaction kv.Transaction, e *entry, scope index.Scope) error {
+		return e.evaluator.ReserveRestore(transaction, scope, order)
+	})
+}
+
+// EndReservation has no effect on a restore that has had its first step.
+func (r BucketRestorer) EndReservation(ctx context.Context, order index.RestoreOrder) error {
+	return r.commitPhase(ctx, order, func(transaction kv.Transaction, e *entry, scope index.Scope) error {
+		return e.evaluator.EndReservation(transaction, scope, order)
+	})
+}
+
+// commitPhase commits command in the first partition, and publishes the resulting state.
+func (r BucketRestorer) commitPhase(ctx context.Context, order index.RestoreOrder, command partitionCommand) error {
+	if err := waitForRestoreStep(ctx, r.proposeWrite(order.GetStart(), command)); err != nil {
+		return err
+	}
+	return r.publishRestore(ctx, order)
+}
+
 // PlanRestore counts the changes of StartRestore.
 func (r BucketRestorer) PlanRestore(
 	ctx context.Context, restore *index.BucketRestore,
@@ -123,6 +167,19 @@ func (r BucketRestorer) StartRestore(
 	return plan, err
 }
 
+// ContinueFromBaseline is ContinueRestore for the state in which the partition has adopted restore.
+// It returns nil and no error if the leader no longer has that state.
+func (r BucketRestorer) ContinueFromBaseline(
+	ctx context.Context, restore *index.BucketRestore,
+) (*cellindexv1.BucketRestorePlan, error) {
+	baseline := r.partitions.baselines.takeBaseline(restore.RestoreOrder)
+	if baseline == nil {
+		return nil, nil
+	}
+	defer baseline.Close()
+	return r.ContinueRestore(ctx, restore, baseline)
+}
+
 // ContinueRestore completes a restore that has started. initial is the bucket at its first step,
 // so the restore keeps the later writes to all versions that it need not change.
 func (r BucketRestorer) ContinueRestore(
@@ -167,15 +224,27 @@ func (r BucketRestorer) FinishRestore(
 	if err := waitForRestoreStep(ctx, proposal); err != nil {
 		return err
 	}
-	return r.publishRestore(ctx, order)
+	return r.ConfirmEnd(ctx, order)
 }
 
-// publishRestore passes the start or the end of a restore from the first partition to the others.
+// ConfirmEnd publishes the end of a restore. It fails if a partition has lost steps, and has begun it again.
+func (r BucketRestorer) ConfirmEnd(ctx context.Context, order index.RestoreOrder) error {
+	if !isFirstOfSeveral(order) {
+		return nil
+	}
+	if err := r.publishRestore(ctx, order); err != nil {
+		return err
+	}
+	return r.ReadPartition(order.GetStart(), order.CheckNotReopened)
+}
+
+// publishRestore passes a phase of a restore from the first partition to the others.
 func (r BucketRestorer) publishRestore(ctx context.Context, order index.RestoreOrder) error {
 	if !isFirstOfSeveral(order) {
 		return nil
 	}
 	if _, err := r.partitions.publishState(ctx, order.Key); err != nil {
+		r.partitions.requestMaintenance(order.GetStart())
 		return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, err.Error())
 	}
 	return nil

@@ -175,6 +175,7 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 		Epoch:           record.Epoch,
 		Time:            cellTime + record.TimeOffset,
 		BackupStartTime: l.Retention.getBackupStartTime(),
+		Retention:       l.Retention.Settings(),
 		SkippedTime:     record.SkippedTime,
 		HistoryID:       uint64(record.HistoryID),
 		ResumeTime:      record.ResumeTime,

@@ -38,6 +38,7 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 		cell: l.cell, term: l.term, proposeEntry: l.proposeEntry, getOwnership: l.Ownership,
 		newWriteScope: l.newWriteScope, getReleasedTime: l.GetReleasedTime,
 		transferSlot: make(chan struct{}, 1), isRequested: map[routing.Position]bool{},
+		baselines: newRestoreBaselines(l.term, l.cell),
 	}
 	trimmer := &changeTrimmer{retention: retention, partitions: partitions, checkRequests: make(chan struct{}, 1)}
 	contents := &ContentScanner{

@@ -31,17 +31,40 @@ type ExchangeFunc func(context.Context, routing.Position, *peerpb.BucketState) (
 func (p *Partitions) ExchangeBucketState(
 	ctx context.Context, position routing.Position, received *peerpb.BucketState,
 ) (*peerpb.BucketStateResult, error) {
+	if received != nil {
+		defer p.requestMaintenance(position)
+	}
+	return p.exchangeState(ctx, position, received)
+}
+
+// exchangeState also keeps the baseline of a restore that the partition adopts.
+func (p *Partitions) exchangeState(
+	ctx context.Context, position routing.Position, received *peerpb.BucketState,
+) (*peerpb.BucketStateResult, error) {
+	if received.GetRestoreId() != 0 {
+		select {
+		case p.baselines.exchangeSlot <- struct{}{}:
+			defer func() { <-p.baselines.exchangeSlot }()
+		case <-ctx.Done():
+			return nil, errPartitionWorkStopped
+		}
+	}
 	var result *peerpb.BucketStateResult
+	var start routing.Position
+	var previousID index.RestoreID
 	err := p.execute(ctx, position, func(transaction kv.Transaction, e *entry, scope index.Scope) (err error) {
 		e.buckets.RecordChange(scope.Revision, position.Key)
-		result, err = e.evaluator.ExchangeBucketState(transaction, scope, received)
+		start = scope.Span.Start()
+		if previousID, err = index.ReadRestoreID(transaction, start); err == nil {
+			result, err = e.evaluator.ExchangeBucketState(transaction, scope, received)
+		}
 		return err
 	})
-	if received != nil {
-		p.requestMaintenance(position)
-	}
 	if err != nil {
 		return nil, err
+	}
+	if id := index.RestoreID(result.State.RestoreId); id > previousID {
+		p.baselines.addBaseline(start, id)
 	}
 	return result, nil
 }
@@ -181,10 +204,8 @@ func (p *Partitions) exchangeWithFirstPartition(start routing.Position) error {
 	if err != nil {
 		return err
 	}
-	return p.execute(p.term, start, func(transaction kv.Transaction, e *entry, scope index.Scope) error {
-		_, err := e.evaluator.ExchangeBucketState(transaction, scope, first.State)
-		return err
-	})
+	_, err = p.exchangeState(p.term, start, first.State)
+	return err
 }
 
 // closeBucket performs the first phase of a DeleteBucket. It first asks each partition without closing it,

@@ -27,6 +27,7 @@ type Partitions struct {
 	getOwnership    func() (_ *ownership.State, changed <-chan struct{})
 	newWriteScope   func(routing.Key, *ownership.Record) index.Scope
 	getReleasedTime func() time.Duration
+	baselines       *restoreBaselines
 
 	// transferSlot is full while a split is prepared or garbage is transferred, which would abandon a preparation.
 	transferSlot chan struct{}

@@ -24,14 +24,14 @@ func TestOnlyTheirOwnersWriteVersionsAndSettings(t *testing.T) {
 		// Any other change of a counter needs addUsage, which a split relies on.
 		`\.usage(\.\w+)*(\+\+|--| [+-]?= |\.add\(|\.subtract\()`: {
 			"bucket_fields.go", "bucket_record.go", "class_count.go", "delete_bucket.go", "garbage_transfer.go",
-			"import_record.go", "migration.go", "prefetch.go", "repair.go", "split.go",
+			"import_record.go", "migration.go", "prefetch.go", "repair.go", "restore.go", "split.go",
 		},
 
 		`(?i)(set|delete)\((b\.)?encode(Transient)?(Current|History)Key\(`: {"version_change.go"},
 
 		`configurationLayout\.`: {"configuration.go"},
 		`\.(versioning|hasObjectLock|defaultRetention|documentRevision)\b[\w., ]* = [^=]`: {
-			"bucket_fields.go", "bucket_record.go", "configuration.go", "row_requirements.go",
+			"bucket_fields.go", "bucket_record.go", "configuration.go", "restore.go", "row_requirements.go",
 		},
 	} {
 		var actualFiles []string

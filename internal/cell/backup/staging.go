@@ -13,6 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -71,6 +72,15 @@ func describeStagedStore(ctx context.Context, reader kv.Reader) (*peerpb.StageRe
 	for _, restore := range restores {
 		response.UnfinishedRestores = append(response.UnfinishedRestores, DescribeRestore(restore))
 	}
+	if err != nil {
+		return nil, err
+	}
+	replica, err := cell.ParseReplicaState(state, 0)
+	if err != nil {
+		return nil, err
+	}
+	isOwned := func(start routing.Position) bool { return replica.State.FindOwned(start) != nil }
+	response.Partitions, err = index.DescribeStagedPartitions(reader, isOwned)
 	return response, err
 }
 

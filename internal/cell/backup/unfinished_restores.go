@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
 )
 
@@ -19,19 +17,6 @@ func DescribeRestore(restore index.UnfinishedRestore) *cellindexv1.RestoreBucket
 	return &cellindexv1.RestoreBucketRequest{
 		Account: restore.Account, Bucket: restore.Bucket, Time: timestamppb.New(restore.TargetTime),
 	}
-}
-
-// A region can be restored from a backup that ends within a bucket restore. It inherits that restore, and finishes
-// it from the same backup, to which it writes nothing. So does a copy of that region.
-
-// FindRestoreSource returns the ID of the region in which a restore began, or "" if settings have not inherited it.
-func FindRestoreSource(settings *cellindexv1.RetentionSettings, key routing.Key, targetTime time.Time) string {
-	for _, inherited := range settings.GetInheritedRestores() {
-		if bytes.Equal(inherited.RoutingKey, key[:]) && inherited.Time.AsTime().Equal(targetTime) {
-			return inherited.SourceRegionId
-		}
-	}
-	return ""
 }
 
 // listOwnAndInheritedRestores returns the unfinished restores of a cell with settings.
@@ -46,6 +31,6 @@ func listOwnAndInheritedRestores(
 
 // IsRestoreObsolete reports whether restore has left no mix, and withholds no garbage in a cell with settings.
 func IsRestoreObsolete(restore index.UnfinishedRestore, settings *cellindexv1.RetentionSettings) bool {
-	return restore.IsBucketDeleted &&
+	return (restore.IsBucketDeleted || restore.IsReserved) &&
 		(settings.GetBackupUrl() == "" || restore.TargetTime.Before(settings.GetBackupEnableTime().AsTime()))
 }

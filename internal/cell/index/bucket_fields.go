@@ -40,6 +40,8 @@ type sharedFields struct {
 	stateRevision sequence
 	// isClosed means that the partition is empty, and refuses writes until a DeleteBucket has been decided.
 	isClosed bool
+	// These are zero before restoreStateProtocolVersion.
+	reservedRestore, finishedRestore restoreReference
 }
 
 // combinedFields of a merged partition are the sum, the maximum or the disjunction of those of its parts.
@@ -94,13 +96,13 @@ type localFields struct {
 	transfer *garbageTransfer
 }
 
-// isMergeableWith ignores the settings of a deleted bucket, which a repair loses. It also ignores the versioning,
-// which a recovered partition of protocol version 5 has amended within a revision. The merge amends that for both.
+// isMergeableWith ignores the settings of a deleted bucket, which a repair loses. It also ignores what can differ
+// within a revision of protocol version 5: the restores, and the versioning, which the merge amends for both sides.
 func (f sharedFields) isMergeableWith(other sharedFields) bool {
 	if !f.exists && !other.exists {
 		return f.stateRevision == other.stateRevision
 	}
-	other.versioning = f.versioning
+	other.versioning, other.reservedRestore, other.finishedRestore = f.versioning, f.reservedRestore, f.finishedRestore
 	return reflect.DeepEqual(f, other)
 }
 

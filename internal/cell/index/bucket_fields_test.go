@@ -2,6 +2,7 @@ package index
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"unsafe"
 
@@ -45,6 +46,9 @@ func newFixtureWithAllSharedFields(t *testing.T) *splitFixture {
 	demotion.Standby.EarlierGarbage = pb.BucketStandby_WITHHOLD
 	f.executeRequest(demotion)
 	cell, scope := f.findPartition("")
+	first, err := cell.evaluator.loadPartition(cell.store, scope.getPartition())
+	require.NoError(t, err)
+	first.reservedRestore, first.finishedRestore = restoreReference{3, 4, 0}, restoreReference{1, 2, 1}
 	require.NoError(t, cell.evaluator.CloseBucket(cell.store, scope))
 	f.publishState()
 	return f
@@ -69,7 +73,8 @@ func TestMergeRequiresEqualSharedFields(t *testing.T) {
 	for name := range listFields(&lower) {
 		upper := lower
 		listFields(&upper)[name].SetZero()
-		require.Equal(t, name == "versioning", lower.isMergeableWith(upper), name)
+		isExempt := slices.Contains([]string{"versioning", "reservedRestore", "finishedRestore"}, name)
+		require.Equal(t, isExempt, lower.isMergeableWith(upper), name)
 	}
 }
 
@@ -95,7 +100,8 @@ func TestMergeKeepsEveryCombinedFieldOfEitherSide(t *testing.T) {
 
 func TestEveryLocalFieldHasARuleForAMerge(t *testing.T) {
 	const perKeyRange = "the higher value, and that of each side in a mergedRange"
-	const migrated, settled = "a split requires the end of the migration", "checkIsMergeable or the revisions exclude it"
+	const migrated = "a split requires the end of the migration"
+	const settled = "checkIsMergeable or the revisions exclude it"
 	rules := map[string]string{
 		"end":                "that of the upper side",
 		"feed":               "feedState.addUpper keeps the floor of each side",

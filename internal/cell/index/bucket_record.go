@@ -70,7 +70,7 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 		buffer = r.feed.encode(buffer)
 	}
 	if r.hasProtocolV6Fields() {
-		buffer = r.lastMerge.encode(buffer)
+		buffer = r.finishedRestore.encode(r.reservedRestore.encode(r.lastMerge.encode(buffer)))
 	}
 	switch {
 	case r.hasBeenSplit:
@@ -86,7 +86,9 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 	}
 }
 
-func (r *bucketRecord) hasProtocolV6Fields() bool { return r.lastMerge.sequence != 0 }
+func (r *bucketRecord) hasProtocolV6Fields() bool {
+	return r.lastMerge.sequence != 0 || r.reservedRestore.id != 0 || r.finishedRestore.id != 0
+}
 
 // These flags share a byte with the rowEncoding.
 const (
@@ -166,6 +168,7 @@ func (r *bucketRecord) decode(encoded []byte) error {
 	}
 	if flags&protocolV6Flag != 0 {
 		r.lastMerge = d.readMergeRecord()
+		r.reservedRestore, r.finishedRestore = d.readRestoreReference(), d.readRestoreReference()
 	}
 	if d.hasMore() {
 		r.delivered = d.readDeliveredRange()

@@ -51,10 +51,14 @@ func (b *bucketReader) checkAcceptsWrites(historyID uint64) error {
 		return newUnavailable("partition %v has been recovered, and must reach the other partitions of bucket %q",
 			b.getPartition(), b.name)
 	case b.isClosed:
-		return newUnavailable("a DeleteBucket is checking the partitions of bucket %q", b.name)
+		return b.newClosedError()
 	default:
 		return nil
 	}
+}
+
+func (r *bucketRecord) newClosedError() error {
+	return newUnavailable("a DeleteBucket is checking the partitions of bucket %q", r.name)
 }
 
 // checkIsPublished refuses a read of settings that another partition may not enforce. A caller would take them as
@@ -105,7 +109,7 @@ func (e *Evaluator) ExchangeBucketState(
 	}
 	if received != nil && bucket.hasBeenSplit {
 		previousGarbageSize := len(bucket.pendingGarbage)
-		if err := bucket.receiveState(received, scope.HistoryID); err != nil {
+		if err := bucket.receiveState(received, &scope); err != nil {
 			return nil, err
 		}
 		e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
@@ -129,7 +133,8 @@ func (e *Evaluator) ExchangeBucketState(
 	return result, cmp.Or(err, refusal, bucket.describeRestore(result.State))
 }
 
-func (b *bucketWriter) receiveState(received *peerpb.BucketState, historyID uint64) error {
+func (b *bucketWriter) receiveState(received *peerpb.BucketState, scope *Scope) error {
+	historyID := scope.HistoryID
 	// A Lookahead for the uploads would have to cross cells, so their scan has no limit.
 	b.lookahead = &Lookahead{uploads: &uploadCheck{}}
 	if b.lacksState {
@@ -141,7 +146,12 @@ func (b *bucketWriter) receiveState(received *peerpb.BucketState, historyID uint
 		if b.isUnconfirmed(historyID) {
 			adopt = b.adoptStateAfterRecovery
 		}
-		if err := adopt(received); err != nil {
+		previous := restoreProgress{b.stateRevision, b.isUnconfirmed(historyID) && !b.lacksState}
+		err := adopt(received)
+		if err == nil && b.stateRevision >= revision {
+			err = b.adoptRestore(received, previous, scope.WallTime)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -232,7 +242,7 @@ func (b *bucketWriter) writeState(received *peerpb.BucketState) error {
 	b.stateRevision, b.isUnpublished, b.modified = sequence(received.Revision), b.start == "" && b.end != "", true
 	b.adoptDemotionCount(received)
 	configuration := cmp.Or(received.Configuration.CloneVT(), &cellindexv1.BucketConfiguration{})
-	return errors.Join(b.adoptRestore(received), b.adoptConfiguration(configuration))
+	return b.adoptConfiguration(configuration)
 }
 
 func (b *bucketWriter) adoptConfiguration(next *cellindexv1.BucketConfiguration) error {

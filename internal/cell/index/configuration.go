@@ -60,8 +60,14 @@ func (b *bucketWriter) writeConfiguration(next *cellindexv1.BucketConfiguration)
 	if b.isStandby() && next.Standby == nil {
 		b.dateRoleChange()
 	}
+	hadDroppedGarbage := b.hasDroppedGarbage()
 	b.copySettings(next)
 	b.modified = true
+	if b.hasDroppedGarbage() && !hadDroppedGarbage {
+		if err := b.abandonRestore(); err != nil {
+			return err
+		}
+	}
 	if next.Revision == 0 {
 		return b.deleteIfStored(b.encodeConfigurationKey())
 	}

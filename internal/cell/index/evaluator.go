@@ -78,6 +78,9 @@ func (e *Evaluator) Evaluate(
 	previousGarbageSize := len(bucket.pendingGarbage)
 	var response *cellindexv1.Response
 	if err = scope.Rejection; err == nil {
+		err = bucket.checkMayBeginRequest(request, &scope)
+	}
+	if err == nil {
 		response, err = bucket.evaluateRequest(request)
 	}
 	if errors.Is(err, kv.ErrScanLimit) {

@@ -200,7 +200,7 @@ func (f *garbageFetch) isChunkDue(routingKey routing.Key, number sequence, encod
 	if f.bucket.hasLostDemotion(f.scope.findDemotionCheck(&f.bucket)) {
 		return false, nil
 	}
-	if isHeld, err := hasRestoreHold(f.view, partition.Start(), f.scope.BackupStartTime); isHeld || err != nil {
+	if isHeld, err := f.bucket.isHeldForRestore(f.scope); isHeld || err != nil {
 		return false, err
 	}
 	isWithheld, err := hasIncompleteImport(f.view, partition.Start())

@@ -109,7 +109,7 @@ func (b *bucketReader) selectImport(
 	default:
 		next = importRecord{id: segment.ImportId, hidesBucket: b.exists, versioning: segment.Versioning}
 		b.setBaseSequence(&next, scope.MinIdentifier, scope.IdentifierClass)
-		err = cmp.Or(b.checkHasNoCheckpoint(), next.checkOffset(segment))
+		err = cmp.Or(b.checkMayBegin(importOperation, &scope), b.checkHasNoCheckpoint(), next.checkOffset(segment))
 	}
 	return stored, next, err
 }

@@ -125,7 +125,7 @@ func (e *Evaluator) BeginImport(
 	if err != nil {
 		return err
 	}
-	err = cmp.Or(bucket.checkNames(request.Account, request.Bucket), bucket.checkNoIncompleteImport(),
+	err = cmp.Or(bucket.checkNames(request.Account, request.Bucket), bucket.checkMayBegin(importOperation, &scope),
 		bucket.checkHasNoCheckpoint())
 	if err != nil {
 		return err

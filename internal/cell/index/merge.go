@@ -27,16 +27,11 @@ func (e *Evaluator) MergePartitions(
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(lower.checkIsMergeable(), upper.checkIsMergeable()); err != nil {
+	if err := cmp.Or(lower.checkIsMergeable(&scope), upper.checkIsMergeable(&scope)); err != nil {
 		return err
 	}
 	if !lower.isMergeableWith(upper.sharedFields) || lower.isUnpublished || lower.isClosed {
 		return newUnavailable("a change of bucket %q has not yet reached all its partitions", lower.name)
-	}
-	for _, side := range [...]*bucketWriter{lower, upper} {
-		if err := side.checkNoRestore(scope); err != nil {
-			return err
-		}
 	}
 
 	for _, side := range [...]*bucketWriter{lower, upper} {
@@ -62,12 +57,12 @@ func (e *Evaluator) MergePartitions(
 	return lower.joinFewChunks()
 }
 
-func (b *bucketReader) checkIsMergeable() error {
-	record, err := b.readImport()
-	if record.isIncomplete() || !b.isMigrated() {
-		return newUnavailable("bucket %q has an incomplete import, or is deleting the parts of a canceled one", b.name)
+func (b *bucketReader) checkIsMergeable(scope *Scope) error {
+	err := cmp.Or(b.checkMayBegin(boundaryOperation, scope), b.checkNoTransfer())
+	if err == nil && !b.isMigrated() {
+		return newUnavailable("bucket %q is deleting the parts of a canceled import", b.name)
 	}
-	return cmp.Or(err, b.checkNoTransfer())
+	return err
 }
 
 // addRecord extends the partition by the following one.

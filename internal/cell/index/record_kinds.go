@@ -146,7 +146,7 @@ var recordKinds = []*recordKind{
 		name: "import record", layout: importRecordLayout,
 		minProtocolVersion: everyProtocolVersion, order: perPartition,
 		onDeletion: &deletionRule{apply: (*bucketDeletion).clearImportKeyspace},
-		onRestore:  notRestored, onExport: notExported, onImport: importedAsRows,
+		onRestore:  readByRestore, onExport: notExported, onImport: importedAsRows,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -147,6 +148,7 @@ func TestBucketDeletionTreatsEachRecordKindAsItsRuleSays(t *testing.T) {
 }
 
 func checkDeletionRules(t *testing.T, f *fixture) {
+	f.scope.BackupStartTime = f.scope.WallTime.Add(time.Second) // Otherwise the restore excludes a deletion.
 	f.requireRejection(pb.Error_BUCKET_NOT_EMPTY, &pb.DeleteBucketRequest{})
 	f.deleteAllVersions()
 	before := f.readRecords()
@@ -163,7 +165,8 @@ func checkDeletionRules(t *testing.T, f *fixture) {
 func TestRestoreReadsOnlyTheRestoredRanges(t *testing.T) { forEachEncoding(t, checkRestoredRanges) }
 
 func checkRestoredRanges(t *testing.T, f *fixture) {
-	f.suspendVersioning() // It stores the configuration at protocol version 5.
+	f.scope.BackupStartTime = f.scope.WallTime.Add(time.Second) // Otherwise the restore excludes a deletion.
+	f.suspendVersioning()                                       // It stores the configuration at protocol version 5.
 	f.enableVersioning()
 	expected, earlier := f.exportVersions(), newEmptyFixture(t)
 	for _, bounds := range ListRestoredRanges(routing.SingleKeySpan(f.getBucketScope().Key)) {

@@ -39,7 +39,7 @@ func resolveLocation(
 		response.State = cellindexv1.ResolveLocationResponse_GARBAGE
 	case int64(scope.Time) > scope.convertWriteDeadline(request):
 		// An unfinished restore can bring back a write that a recovery has lost.
-		if isHeld, err := hasRestoreHold(view, bucket.getStart(), scope.BackupStartTime); isHeld || err != nil {
+		if isHeld, err := bucket.isHeldForRestore(&scope); isHeld || err != nil {
 			return response.Envelope(), err
 		}
 		// So can an unfinished import.

@@ -23,6 +23,8 @@ type BucketRestore struct {
 	MajorityTime MajorityTime
 	// RestoresSettings makes the first step replace the whole configuration.
 	RestoresSettings bool
+	// NeedsReservation makes the first step depend on Evaluator.ReserveRestore.
+	NeedsReservation bool
 
 	// earlier ascends, and covers the partition of the order without a gap.
 	earlier []*earlierPartition
@@ -35,7 +37,12 @@ type earlierPartition struct {
 	bucketReader
 	// restored is the part of it that the order has.
 	restored routing.Span
+	// hasImportedRows means that the bucket does not exist in the partition, but that its first partition has completed
+	// the import. Otherwise any rows of such a partition are hidden.
+	hasImportedRows bool
 }
+
+func (p *earlierPartition) isVisible() bool { return p.exists || p.hasImportedRows }
 
 // VersionRestore replaces the version of a key that has one ID.
 type VersionRestore struct {
@@ -113,6 +120,26 @@ func (r *BucketRestore) AddEarlierPartition(reader kv.Reader, partition routing.
 	return earlier.exists, err
 }
 
+// AddEarlierFirstPartition follows an AddEarlierPartition for a later partition in which the bucket did not exist.
+// That partition can have had the rows of an import, and the first has decided whether they were visible.
+func (r *BucketRestore) AddEarlierFirstPartition(reader kv.Reader) error {
+	var first bucketReader
+	if err := first.loadRecord(reader, r.Key.Start()); err != nil {
+		return err
+	}
+	imported, err := first.readImport()
+	later := r.earlier[len(r.earlier)-1]
+	if later.hasImportedRows = first.exists && imported.isComplete &&
+		first.stateRevision > later.stateRevision; later.hasImportedRows {
+		// The counters of the rows are in the partition's import record. One entry makes hasHistory true.
+		later.versioning = imported.versioning
+		if later.isVersioned() {
+			later.usage.deleteMarkerCount++
+		}
+	}
+	return err
+}
+
 // GetBucketName returns the names in the earlier state.
 func (r *BucketRestore) GetBucketName() (account, bucket string) {
 	return string(r.earlier[0].account), string(r.earlier[0].name)
@@ -120,7 +147,7 @@ func (r *BucketRestore) GetBucketName() (account, bucket string) {
 
 // checkBucket rejects a restore of the partition in its current state.
 func (r *BucketRestore) checkBucket(current *bucketReader) error {
-	err := cmp.Or(current.checkBounds(r.GetPartition()), current.checkNoIncompleteImport())
+	err := cmp.Or(current.checkBounds(r.GetPartition()), current.checkMayBegin(restoreOperation, &Scope{}))
 	for _, earlier := range r.earlier {
 		err = cmp.Or(err, current.checkNothingDeliveredSince(earlier),
 			current.checkOwnerSince(&earlier.bucketRecord))
@@ -130,12 +157,15 @@ func (r *BucketRestore) checkBucket(current *bucketReader) error {
 
 // checkPublishedState rejects a step of a partition other than the first, unless its state permits the versions.
 func (r *BucketRestore) checkPublishedState(current *bucketReader) error {
-	hasHistory := slices.ContainsFunc(r.earlier, func(earlier *earlierPartition) bool { return earlier.hasHistory() })
-	if r.StartKey == "" || (current.exists && (current.isVersioned() || !hasHistory)) {
+	lacksSetting := func(earlier *earlierPartition) bool {
+		required := earlier.getRowRequirements()
+		return (earlier.hasHistory() && !current.isVersioned()) || (required.needsObjectLock && !current.hasObjectLock)
+	}
+	if r.StartKey == "" || (current.exists && !slices.ContainsFunc(r.earlier, lacksSetting)) {
 		return nil
 	}
 	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
-		"bucket %q was deleted during the restore, or its versioning was changing at the restored time", current.name)
+		"bucket %q was deleted during the restore, or its settings were changing at the restored time", current.name)
 }
 
 // ScanChanges visits one change for each version in which view differs from the earlier state.
@@ -164,6 +194,9 @@ func (p *earlierPartition) scanChanges(
 		}
 		bounds := encodeSpanRange(kind.layout.keyspace, p.restored)
 		sides := [2]scanSide{{p.reader, bounds, 0}, {current.reader, bounds, 0}}
+		if !p.isVisible() {
+			sides[0].bounds.End = bounds.Start
+		}
 		err := scanPairs(sides, func(storageKey, before, after []byte) error {
 			// Equal multipart versions can have different parts.
 			if ctx.Err() != nil || (bytes.Equal(before, after) && !isMultipart(before)) {
@@ -259,7 +292,7 @@ func (p *earlierPartition) visitRemoval(key string, encoded []byte, visit func(V
 		return err
 	}
 	change := VersionRestore{key: key, versionID: existing.formatID(), IsRemoval: true}
-	if restored, err := p.findStoredID(key, change.versionID); err != nil || restored.found {
+	if restored, err := p.findStoredID(key, change.versionID); err != nil || (restored.found && p.isVisible()) {
 		return err
 	}
 	return visit(change)
@@ -291,7 +324,7 @@ func (e *Evaluator) ApplyRestore(
 	restored := current.bucketRecord // A lost record has no demotion count.
 	restored.demotionCount = max(restored.demotionCount, restore.earlier[0].demotionCount)
 	err = cmp.Or(restored.checkNoLostDemotion(scope.findDemotionCheck(current)),
-		restore.checkBucket(current), restore.checkPublishedState(current))
+		restore.checkBucket(current), restore.checkPublishedState(current), restore.checkReservation(current, &scope))
 	if err != nil {
 		return err
 	}

@@ -58,6 +58,8 @@ type Scope struct {
 	GarbageGracePeriod time.Duration
 	// BackupStartTime precedes every restorable state. A restore to an earlier time withholds nothing.
 	BackupStartTime time.Time
+	// Retention may be nil. It lists the restores to earlier times that the region has inherited.
+	Retention *cellindexv1.RetentionSettings
 	// Mutations add to Offers. It may be nil if no garbage is fetched.
 	Offers *OfferLog
 	// Rejection, if set, is the result of a mutation.

@@ -78,7 +78,7 @@ func (b *bucketReader) checkIsDivisible(scope Scope) error {
 	}
 	hasKeylessGarbage, keylessErr := b.hasKeylessGarbage()
 	hasKeylessIDs, idErr := b.hasDeliveredKeylessIDs()
-	switch err := cmp.Or(b.checkNoRestore(scope), keylessErr, idErr); {
+	switch err := cmp.Or(b.checkMayBegin(boundaryOperation, &scope), keylessErr, idErr); {
 	case err != nil:
 		return err
 	case hasKeylessGarbage || hasKeylessIDs:
@@ -87,14 +87,6 @@ func (b *bucketReader) checkIsDivisible(scope Scope) error {
 	default:
 		return b.checkAcceptsWrites(scope.HistoryID)
 	}
-}
-
-func (b *bucketReader) checkNoRestore(scope Scope) error {
-	if isRestoring, err := hasRestoreHold(b.reader, b.getStart(), scope.BackupStartTime); !isRestoring {
-		return err
-	}
-	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
-		"bucket %q has an unfinished restore; wait for it, or repeat it", b.name)
 }
 
 // hasDeliveredKeylessIDs reports whether a collector can still acknowledge a record by an ID that names no partition.

@@ -23,6 +23,8 @@ const (
 	RestoreTimeout = 2 * time.Hour
 	// allocationTimeout covers one commit of a cell.
 	allocationTimeout = 3 * time.Second
+	// reservationEndTimeout covers an election and a publication.
+	reservationEndTimeout = 15 * time.Second
 	// maxRestoreAttemptCount outlasts an election, or the fence of a move.
 	maxRestoreAttemptCount = 300
 	restoreRetryDelay      = 100 * time.Millisecond
@@ -65,11 +67,18 @@ func (s *Service) RestoreBucket(
 	order.AcceptUnverifiedLocations = request.AcceptUnverifiedLocations
 	order.AcceptFreedLocations, order.RestoreSettings = request.AcceptFreedLocations, request.RestoreSettings
 	restore := &bucketRestore{Service: s, order: order, wasInterrupted: request.Interrupted && !request.DryRun}
+	order.UsesReservation = true
+	key := routing.Key(order.RoutingKey)
+	restore.mayBeReserved = len(s.config.Maps.Current().ListPartitions(key)) > 1
 	plan, err := restore.callPartition(ctx, "")
-	if err != nil || plan.NextPartitionKey == "" {
-		return plan, err
+	if err == nil && plan.NextPartitionKey != "" {
+		restore.mayBeReserved = true
+		plan, err = restore.restoreSplitBucket(ctx, plan)
 	}
-	return restore.restoreSplitBucket(ctx, plan)
+	if err != nil && restore.mayBeReserved && !request.DryRun {
+		restore.endReservation(ctx)
+	}
+	return plan, err
 }
 
 // bucketRestore directs one call of RestoreBucket.
@@ -78,10 +87,20 @@ type bucketRestore struct {
 	order *peerpb.RestoreBucketInCellRequest
 	// wasInterrupted means that the bucket may have been changed.
 	wasInterrupted bool
+	// mayBeReserved means that the bucket is split, and that its first partition has not confirmed its first step.
+	mayBeReserved bool
 }
 
-// restoreSplitBucket continues after the plan of the first partition, which begins and ends the restore. In between,
-// all partitions keep their boundaries and their garbage, so that a repetition of the command can finish it.
+// endReservation follows a failure. If it fails too, the status names the command whose repetition ends it.
+func (r *bucketRestore) endReservation(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reservationEndTimeout)
+	defer cancel()
+	r.order.DryRun, r.order.EndsReservation, r.order.FinalResult = true, true, nil
+	_, _ = r.callPartition(ctx, "")
+}
+
+// restoreSplitBucket continues after the first partition has planned and reserved the restore. Until that partition
+// ends it, all partitions keep their boundaries and their garbage, so that a repetition can finish it.
 func (r *bucketRestore) restoreSplitBucket(
 	ctx context.Context, plan *cellindexv1.BucketRestorePlan,
 ) (_ *cellindexv1.BucketRestorePlan, err error) {
@@ -94,6 +113,7 @@ func (r *bucketRestore) restoreSplitBucket(
 	if plan, err = r.callFirstPartition(ctx); err != nil || plan.NextPartitionKey == "" {
 		return plan, err
 	}
+	r.mayBeReserved = false
 	if err := r.addLaterPartitions(ctx, plan); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	cellbackup "github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/cell/index"
 )
 
 // inheritRestores lists in proposed the unfinished bucket restores whose backup it retires, so that the cells
@@ -34,7 +35,7 @@ func (o Observation) inheritRestores(
 	}
 	for _, restore := range restores {
 		key := o.Map.Hasher().Key(restore.Account, restore.Bucket)
-		if cellbackup.FindRestoreSource(proposed, key, restore.Time.AsTime()) != "" {
+		if index.FindRestoreSource(proposed, key, restore.Time.AsTime()) != "" {
 			continue
 		}
 		proposed.InheritedRestores = append(proposed.InheritedRestores, &cellindexv1.InheritedRestore{

@@ -29,6 +29,8 @@ type restoredCell struct {
 	state kv.Batch
 	// unfinishedRestores includes those in copies of spans that the cell does not own.
 	unfinishedRestores []*cellindexv1.RestoreBucketRequest
+	// partitions are those of split buckets that the cell owns.
+	partitions []*peerpb.StagedPartition
 	// lacksSpan means that Loss covers a span of which no cell has a copy.
 	lacksSpan bool
 }

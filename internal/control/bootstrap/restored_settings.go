@@ -11,6 +11,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/cell/index"
 )
 
 // newRestoredRetention returns the newest settings of source and the staged cells. It disables
@@ -41,7 +42,7 @@ func newRestoredRetention(
 	for _, restored := range cells {
 		for _, restore := range restored.unfinishedRestores {
 			key := source.Hasher().Key(restore.Account, restore.Bucket)
-			sourceID := cmp.Or(backup.FindRestoreSource(newest, key, restore.Time.AsTime()), source.RegionID())
+			sourceID := cmp.Or(index.FindRestoreSource(newest, key, restore.Time.AsTime()), source.RegionID())
 			inherited = append(inherited,
 				&cellindexv1.InheritedRestore{RoutingKey: key[:], Time: restore.Time, SourceRegionId: sourceID})
 		}

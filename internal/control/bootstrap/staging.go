@@ -67,7 +67,11 @@ func (r *regionRestore) stageIntactEnds(ctx context.Context) error {
 
 func (r *regionRestore) stageCells(ctx context.Context) error {
 	stage := func(ctx context.Context, _ int, node initialNode) error { return stageStores(ctx, node, r.cells) }
-	return concurrent.ForEach(ctx, maxConcurrentNodes, r.nodes, stage)
+	if err := concurrent.ForEach(ctx, maxConcurrentNodes, r.nodes, stage); err != nil {
+		return err
+	}
+	r.addSplitBucketRestores()
+	return nil
 }
 
 // stageStores sets the state of the cells of which node is the first.
@@ -84,6 +88,7 @@ func stageStores(ctx context.Context, node initialNode, cells []restoredCell) er
 		}
 		if restored.Nodes[0] == node.report.Name {
 			restored.state, restored.unfinishedRestores = staged.State, staged.UnfinishedRestores
+			restored.partitions = staged.Partitions
 		}
 	}
 	return nil

@@ -199,8 +199,14 @@ func TestDeletionOfTheBucketEndsTheReportOfAnInheritedRestore(t *testing.T) {
 			_, err = client.DeleteObjects(t.Context(), request)
 			require.NoError(t, err)
 		}
-		_, err := client.DeleteBucket(t.Context(),
-			&cellindexv1.DeleteBucketRequest{Account: bulkName, Bucket: bulkName})
+		deletion := &cellindexv1.DeleteBucketRequest{Account: bulkName, Bucket: bulkName}
+		_, err := client.DeleteBucket(t.Context(), deletion.CloneVT())
+		require.ErrorContains(t, err, "unfinished restore")
+		_, err = p.connectToBackups().UpdateRetention(t.Context(),
+			&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(false), SourceRegionRetired: true})
+		require.NoError(t, err)
+		p.waitForRestoreReport(instant, true)
+		_, err = client.DeleteBucket(t.Context(), deletion)
 		require.NoError(t, err)
 		_, err = client.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: bulkName, Bucket: bulkName})
 		require.NoError(t, err)

@@ -254,14 +254,14 @@ ForgottenImportIsCanceled:
 
 PartitionsMergeDuringAnImport:
   package: internal/cell/index
-  original: 'if record.isIncomplete() || !b.isMigrated() {'
-  replacement: 'if _ = record; !b.isMigrated() {'
+  original: 'err := cmp.Or(b.checkMayBegin(boundaryOperation, scope), b.checkNoTransfer())'
+  replacement: 'err := cmp.Or(b.checkNoTransfer())'
   tests: TestSplitBucketAppearsOnlyOnceEveryPartitionIsImported
 
 CachedNameCoversOtherPartitions:
   package: internal/cell/index
-  original: 'return boundNames{start,'
-  replacement: 'return boundNames{start.Key.Start(),'
+  original: 'return boundNames{partition.Start(), partition.EndKey,'
+  replacement: 'return boundNames{partition.First.Start(), "",'
   tests: TestPartitionHidesACanceledImportUntilItHasDeletedIt
 
 PublicationTrustsTheRoutingMap:

@@ -43,7 +43,7 @@ FirstPartitionServesEveryKey:
 
 RestoreHoldsOnlyTheFirstPartition:
   package: internal/cell/index
-  original: 'b.writer.Set(holdKey, nil)'
+  original: 'b.writer.Set(restoreHoldLayout.encodePartitionKey(b.getStart()), nil)'
   replacement: ''
   test_package: internal/testing/simulation
   tests: TestInterruptedRestoreKeepsTheGarbageAndBoundariesOfEveryPartition
@@ -70,8 +70,8 @@ EarlierClientGetsOnePartition:
 
 RecoveredPartitionHidesItsUnfinishedRestore:
   package: internal/cell/index
-  original: 'case record.Result == nil && b.exists:'
-  replacement: 'case false:'
+  original: 'case b.exists && (isMixed || previous.lacksFinishedRestore(finished, own.getAppliedID())):'
+  replacement: 'case false && isMixed:'
   test_package: internal/testing/simulation
   tests: TestPartitionThatLosesItsShareOfARestoreIsReported
 

@@ -17,7 +17,7 @@ import (
 func (a restoreAttempt) isInherited(settings *cellindexv1.RetentionSettings) (bool, error) {
 	if a.order.StartKey != "" {
 		// The backup of this partition can end before the start of the restore, or after its own last step.
-		return backup.FindRestoreSource(settings, a.order.Key, a.order.TargetTime) != "", nil
+		return index.FindRestoreSource(settings, a.order.Key, a.order.TargetTime) != "", nil
 	}
 	view := a.Store.NewView()
 	defer view.Close()
@@ -30,11 +30,7 @@ func (a restoreAttempt) finishInheritedRestore(
 	ctx context.Context, settings *cellindexv1.RetentionSettings, startTime time.Time,
 ) (*cellindexv1.BucketRestorePlan, error) {
 	instant, sources := a.order.TargetTime, backup.ListSources(settings)
-	if !startTime.IsZero() {
-		return nil, fmt.Errorf("repeat the command, because the start of the restore at %s is %w: "+
-			"the source's backup lacks it", backup.FormatTime(startTime), backup.ErrNotRestorable)
-	}
-	sourceID := backup.FindRestoreSource(settings, a.order.Key, instant)
+	sourceID := index.FindRestoreSource(settings, a.order.Key, instant)
 	sourceIndex := slices.IndexFunc(sources, func(s *cellindexv1.SourceBackup) bool { return s.RegionId == sourceID })
 	if sourceIndex < 0 {
 		return nil, fmt.Errorf("%s is %w: 'garbage resume' has retired the source's backup, "+
@@ -52,7 +48,15 @@ func (a restoreAttempt) finishInheritedRestore(
 	}
 	defer region.Close()
 	a.readsSource = true
-	return a.restoreFrom(ctx, region, func(_ bool, restore *index.BucketRestore) (*restorePlan, error) {
-		return a.Leader.Restorer.StartRestore(ctx, restore)
+	skipHold := func(bool, *index.BucketRestore) error { return nil }
+	return a.restoreFrom(ctx, region, skipHold, func(restore *index.BucketRestore) (*restorePlan, error) {
+		if startTime.IsZero() {
+			return a.Leader.Restorer.StartRestore(ctx, restore)
+		}
+		if plan, err := a.Leader.Restorer.ContinueFromBaseline(ctx, restore); plan != nil || err != nil {
+			return plan, err
+		}
+		return nil, fmt.Errorf("repeat the command, because the start of the restore at %s is %w: "+
+			"the source's backup lacks it", backup.FormatTime(startTime), backup.ErrNotRestorable)
 	})
 }

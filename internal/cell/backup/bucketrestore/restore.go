@@ -68,6 +68,8 @@ type restoreAttempt struct {
 	readsSource bool
 	// isUnfinished means that the bucket has withheld its locations since an earlier attempt passed the checks.
 	isUnfinished bool
+	// reserves means that the attempt is the plan of the first partition, after which the others are checked.
+	reserves bool
 }
 
 // isOwnCell reports whether the backup of id that the attempt reads is that of the leader's cell.
@@ -93,7 +95,16 @@ func (s *Service) RestoreBucket(
 	if err != nil {
 		return nil, err
 	}
+	order := index.RestoreOrder{
+		Key: key, StartKey: partition.StartKey, EndKey: partition.EndKey,
+		ID: index.RestoreID(cmp.Or(request.RestoreId, int64(arrivalTime))), TargetTime: request.Time.AsTime(),
+	}
+	if request.EndsReservation {
+		return &restorePlan{}, s.endReservation(t, order)
+	}
+	attempt := restoreAttempt{Term: t, service: s, order: order, request: request, arrivalTime: arrivalTime}
 	if partition.IsPartial() && request.CheckTime == 0 {
+		attempt.reserves = request.UsesReservation && !request.DryRun && partition.StartKey == ""
 		request.DryRun = true // No partition changes before all have passed their checks.
 	}
 	if err := t.RestoreSlot.Acquire(ctx, 1); err != nil {
@@ -107,16 +118,6 @@ func (s *Service) RestoreBucket(
 	defer cancel()
 	if request.DryRun {
 		defer context.AfterFunc(ctx, cancel)()
-	}
-	id := index.RestoreID(cmp.Or(request.RestoreId, int64(arrivalTime)))
-	attempt := restoreAttempt{
-		Term:    t,
-		service: s,
-		order: index.RestoreOrder{
-			Key: key, StartKey: partition.StartKey, EndKey: partition.EndKey, ID: id, TargetTime: request.Time.AsTime(),
-		},
-		request:     request,
-		arrivalTime: arrivalTime,
 	}
 	switch plan, err := attempt.run(attemptContext); {
 	case err != nil && t.Context.Err() != nil:
@@ -133,13 +134,17 @@ func (s *Service) RestoreBucket(
 
 func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePlan, err error) {
 	defer backup.ContainPanic(&err)
+	if err := a.Leader.Restorer.ConfirmState(ctx, a.order); err != nil {
+		return nil, err
+	}
 	progress, isHeld, err := a.readProgress()
 	switch {
 	case err != nil:
 		return nil, err
 	case progress.Result != nil && a.order.StartKey == "":
-		return progress.Result, nil // It counts all partitions.
+		return progress.Result, a.Leader.Restorer.ConfirmEnd(ctx, a.order) // It counts all partitions.
 	case a.request.FinalResult != nil:
+		defer a.service.releaseHolds(ctx, a.Term)
 		return a.request.FinalResult, a.Leader.Restorer.FinishRestore(ctx, a.order, a.request.FinalResult)
 	}
 	plan := progress.Result
@@ -152,14 +157,12 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 	return plan, nil
 }
 
-// readProgress also reports whether a partition other than the first withholds its garbage for the target time.
+// readProgress also reports whether the partition withholds its garbage for the target time.
 func (a restoreAttempt) readProgress() (progress index.RestoreRecord, isHeld bool, _ error) {
 	err := a.Leader.Restorer.ReadPartition(a.order.GetStart(), func(view kv.Reader) (err error) {
-		if a.order.StartKey != "" {
-			isHeld, err = index.IsRestoreHeld(view, a.order.GetStart(), a.order.TargetTime)
-			if err != nil || a.request.DryRun {
-				return err
-			}
+		isHeld, err = index.IsRestoreHeld(view, a.order.GetStart(), a.order.TargetTime)
+		if err != nil || (a.request.DryRun && a.order.StartKey != "") {
+			return err
 		}
 		progress, err = a.order.AdmitAttempt(view, a.arrivalTime, time.Duration(a.request.CheckTime))
 		return err
@@ -194,28 +197,30 @@ func (a restoreAttempt) restorePartition(
 	if _, err := a.FindOwnChain(ctx, region.OpenCell(a.Cell)); err != nil {
 		return nil, err
 	}
-	apply := func(isOwnState bool, restore *index.BucketRestore) (*restorePlan, error) {
-		// The hold of the first partition lasts until all have finished.
-		if a.order.StartKey == "" {
-			needsStoredHold := (!isOwnState || a.order.EndKey != "") && !isUnfinished
-			if err := a.recordHold(ctx, region.OpenCell(a.Cell), restore, needsStoredHold); err != nil {
-				return nil, err
-			}
-		}
+	storeHold := func(isOwnState bool, restore *index.BucketRestore) error {
+		needsStoredHold := (!isOwnState || a.order.EndKey != "") && !isUnfinished && !isHeld
+		return a.recordHold(ctx, region.OpenCell(a.Cell), restore, needsStoredHold)
+	}
+	apply := func(restore *index.BucketRestore) (*restorePlan, error) {
 		return a.applyRestore(ctx, region, restore, progress.StartTime)
 	}
-	return a.restoreFrom(ctx, region, apply)
+	return a.restoreFrom(ctx, region, storeHold, apply)
 }
 
 type restorePlan = cellindexv1.BucketRestorePlan
 
 // restoreFrom reads the partition's earlier state from region. It plans the restore in a dry run, and else calls
-// apply. isOwnState means that all of that state is in the backup of the leader's cell.
+// apply. The first partition calls storeHold before it reserves or applies the restore, and keeps that hold until all
+// have finished. isOwnState means that all of the earlier state is in the backup of the leader's cell.
 func (a restoreAttempt) restoreFrom(
 	ctx context.Context, region *backup.Region,
-	apply func(isOwnState bool, restore *index.BucketRestore) (*restorePlan, error),
+	storeHold func(isOwnState bool, restore *index.BucketRestore) error,
+	apply func(*index.BucketRestore) (*restorePlan, error),
 ) (*restorePlan, error) {
-	restore := &index.BucketRestore{RestoreOrder: a.order, RestoresSettings: a.request.RestoreSettings}
+	restore := &index.BucketRestore{
+		RestoreOrder: a.order, RestoresSettings: a.request.RestoreSettings,
+		NeedsReservation: a.request.UsesReservation && a.order.StartKey == "" && a.order.EndKey != "",
+	}
 	isOwnState := true
 	for missing, isMissing := restore.GetMissingSpan(); isMissing; missing, isMissing = restore.GetMissingSpan() {
 		earlier, err := a.readBucket(ctx, region, missing, a.order.TargetTime)
@@ -223,21 +228,34 @@ func (a restoreAttempt) restoreFrom(
 			return nil, err
 		}
 		defer earlier.Close()
-		if err := a.addEarlierPartition(restore, earlier, missing.Start()); err != nil {
+		if err := a.addEarlierPartition(ctx, region, restore, earlier, missing.Start()); err != nil {
 			return nil, err
 		}
 		isOwnState = isOwnState && earlier.Ownership.Cell == a.Cell &&
 			earlier.Ownership.FindOwned(missing.Start()) != nil
 	}
 	if a.request.DryRun {
-		return a.Leader.Restorer.PlanRestore(ctx, restore)
+		plan, err := a.Leader.Restorer.PlanRestore(ctx, restore)
+		if err != nil || !a.reserves {
+			return plan, err
+		}
+		if err := storeHold(isOwnState, restore); err != nil {
+			return nil, err
+		}
+		return plan, a.Leader.Restorer.ReserveRestore(ctx, a.order)
 	}
-	return apply(isOwnState, restore)
+	if a.order.StartKey == "" {
+		if err := storeHold(isOwnState, restore); err != nil {
+			return nil, err
+		}
+	}
+	return apply(restore)
 }
 
 // addEarlierPartition adds to restore the partition that contains position in earlier.
 func (a restoreAttempt) addEarlierPartition(
-	restore *index.BucketRestore, earlier *backup.PastState, position routing.Position,
+	ctx context.Context, region *backup.Region, restore *index.BucketRestore,
+	earlier *backup.PastState, position routing.Position,
 ) error {
 	record, spanTime, err := earlier.Ownership.DateCopy(position, earlier.Step.From.Cell)
 	if err != nil {
@@ -249,9 +267,17 @@ func (a restoreAttempt) addEarlierPartition(
 	case !exists && position.ObjectKey == "":
 		return fmt.Errorf("%s is %w: the bucket did not exist then",
 			backup.FormatTime(a.order.TargetTime), backup.ErrNotRestorable)
-	default:
-		return a.checkLocations(record, spanTime)
+	case !exists:
+		firstRecord := routing.Span{First: position.Key, Last: position.Key, EndKey: "\x00"}
+		first, err := a.readBucket(ctx, region, firstRecord, a.order.TargetTime)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(restore.AddEarlierFirstPartition(first), first.Close()); err != nil {
+			return err
+		}
 	}
+	return a.checkLocations(record, spanTime)
 }
 
 // checkLocations covers what the bucket does not record: the deliveries that recoveries have lost since the earlier
@@ -295,6 +321,9 @@ func (a restoreAttempt) applyRestore(
 	defer func() { _ = a.ReleaseHolds(ctx, region.OpenCell(a.Cell)) }() // The next expiry repeats it.
 	if startTime.IsZero() {
 		return a.Leader.Restorer.StartRestore(ctx, restore)
+	}
+	if plan, err := a.Leader.Restorer.ContinueFromBaseline(ctx, restore); plan != nil || err != nil {
+		return plan, err
 	}
 	return a.resumeRestore(ctx, region, restore, startTime)
 }

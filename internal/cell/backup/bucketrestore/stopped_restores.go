@@ -52,7 +52,7 @@ func (s *Service) runRestoreReports(t *upload.Term) {
 		// The inherited restores must not wait for the store.
 		reportStoppedRestores(t, holds, scan.restores)
 		// The shipper reports a failure of the store.
-		if listed, err := s.listCurrentHolds(t); err == nil && !slices.Equal(listed, holds) {
+		if listed, err := s.updateHolds(t); err == nil && !slices.Equal(listed, holds) {
 			holds = listed
 			reportStoppedRestores(t, holds, scan.restores)
 		}
@@ -60,13 +60,16 @@ func (s *Service) runRestoreReports(t *upload.Term) {
 		case <-ticker.C:
 			scan.updateRestores(t)
 		case <-t.ReportRequests:
+		case <-t.Leader.Restorer.GetAdoptions():
 		case <-t.Context.Done():
 			return
 		}
 	}
 }
 
-func (s *Service) listCurrentHolds(t *upload.Term) ([]backup.HoldName, error) {
+// updateHolds returns the holds in the store. It also stores that of a restore which a first partition has adopted,
+// and releases that of one which a demotion has ended.
+func (s *Service) updateHolds(t *upload.Term) ([]backup.HoldName, error) {
 	url := t.Leader.Retention.Settings().GetBackupUrl()
 	if url == "" {
 		return nil, nil
@@ -78,7 +81,41 @@ func (s *Service) listCurrentHolds(t *upload.Term) ([]backup.HoldName, error) {
 	defer region.Close()
 	ctx, cancel := context.WithTimeout(t.Context, restoreReportInterval)
 	defer cancel()
-	return region.OpenCell(t.Cell).ListHolds(ctx)
+	stored := region.OpenCell(t.Cell)
+	holds, err := stored.ListHolds(ctx)
+	if err != nil || !t.RestoreSlot.TryAcquire(1) {
+		return holds, err
+	}
+	defer t.RestoreSlot.Release(1)
+	state, _ := t.Leader.Ownership()
+	if slices.ContainsFunc(holds, func(hold backup.HoldName) bool { return state.FindOwned(hold.Key.Start()) != nil }) {
+		_ = t.ReleaseHolds(ctx, stored) // The next interval repeats it, as it does a failed write.
+	}
+	view := t.Store.NewView()
+	defer view.Close()
+	for _, start := range listSplitPartitions(state) {
+		restore, _ := index.FindUnfinishedRestore(view, start, t.Leader.Retention.Settings().BackupEnableTime.AsTime())
+		if restore == nil {
+			continue
+		}
+		name := backup.HoldName{TargetTime: backup.NewWallTime(restore.TargetTime), Key: restore.Key}
+		if !slices.Contains(holds, name) {
+			_ = stored.Holds.WriteMessage(ctx, name.String(), backup.DescribeRestore(*restore))
+		}
+	}
+	return holds, nil
+}
+
+// listSplitPartitions returns the start of each owned partition of a split bucket.
+func listSplitPartitions(state *ownership.State) (starts []routing.Position) {
+	for _, record := range state.ListOwned() {
+		for _, key := range [...]routing.Key{record.Span.First, record.Span.Last} {
+			if partition := record.Span.ClipToBucket(key); partition.IsPartial() {
+				starts = append(starts, partition.Start())
+			}
+		}
+	}
+	return slices.Compact(starts)
 }
 
 // reportStoppedRestores keeps the previous report while a restore runs, or if a read fails.
@@ -109,10 +146,10 @@ func reportStoppedRestores(t *upload.Term, holds []backup.HoldName, scanned []in
 			starts = append(starts, key.Start())
 		}
 	}
-	// A recovery can have returned a later partition to the middle of a restore that has ended.
-	for _, record := range state.ListOwned() {
-		if record.Span.StartKey != "" {
-			starts = append(starts, record.Span.Start())
+	// A recovery can have made a split bucket begin a restore again, whose hold had been released.
+	for _, start := range listSplitPartitions(state) {
+		if !slices.Contains(starts, start) {
+			starts = append(starts, start)
 		}
 	}
 	for _, start := range starts {

@@ -70,8 +70,8 @@ func (t *Term) releaseHold(ctx context.Context, hold backup.HoldName, deleteHold
 		return err
 	}
 	targetTime := hold.TargetTime.ToTime()
-	isUnfinished, err := t.Leader.Restorer.IsUnfinished(hold.Key.Start(), targetTime)
-	if err != nil || (isUnfinished && !targetTime.Before(t.Leader.Retention.Settings().BackupEnableTime.AsTime())) {
+	isPending, err := t.Leader.Restorer.IsPending(hold.Key, targetTime)
+	if err != nil || (isPending && !targetTime.Before(t.Leader.Retention.Settings().BackupEnableTime.AsTime())) {
 		return err
 	}
 	return deleteHold()
