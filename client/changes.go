@@ -62,8 +62,8 @@ type changeReader struct {
 	client  *Client
 	message *cellindexv1.ReadChangesRequest
 	answers chan changeAnswer
-	// startsAtEnd is set until readEnd has succeeded.
-	startsAtEnd bool
+	// lacksCursor is set for a caller without a cursor until readEnd has succeeded.
+	lacksCursor bool
 }
 
 // changeCall reads the keys of span, or the leading part of them that one cell owns.
@@ -83,23 +83,27 @@ type changeAnswer struct {
 }
 
 func (c *Client) newChangeReader(request *cellindexv1.ReadChangesRequest) (*changeReader, error) {
-	parsed, err := changecursor.ParseRequest(request, c.routes.hasher.Key(request.GetAccount(), request.GetBucket()))
+	bucketKey := c.routes.hasher.Key(request.GetAccount(), request.GetBucket())
+	parsed, err := changecursor.ParseCallerRequest(request, bucketKey)
 	return &changeReader{
 		Request: parsed, client: c, message: cmp.Or(request, &cellindexv1.ReadChangesRequest{}),
-		startsAtEnd: request.GetStartAtEnd() && len(request.Cursor) == 0,
+		lacksCursor: len(request.GetCursor()) == 0,
 	}, err
 }
 
-// readEnd gives every span of the request a position, or none. A cursor that lacked one would let a reader
-// start there later, and miss the changes since its first page.
+// readEnd gives every span of the request a position or a start time, or none. A cursor that lacked both would let a
+// reader start there later, and miss the changes since its first page. It returns a page only with start_at_end.
 func (r *changeReader) readEnd(ctx context.Context) (*cellindexv1.ReadChangesResponse, error) {
 	attempt := *r
 	attempt.Wait = 0
 	page, err := attempt.readPage(ctx)
-	if err == nil {
-		r.Cursor, r.startsAtEnd = attempt.Cursor, false
+	if err != nil {
+		return nil, err
 	}
-	return page, err
+	if r.Cursor, r.lacksCursor = attempt.Cursor, false; !r.message.StartAtEnd {
+		r.Cursor, page = r.Cursor.RewindToOldest(), nil
+	}
+	return page, nil
 }
 
 // listSpans divides the request by the routing map, in random order.
@@ -116,8 +120,9 @@ func (r *changeReader) listSpans() (spans []routing.Span) {
 func (r *changeReader) startCall(ctx context.Context, started changeCall) {
 	request := &cellindexv1.ReadChangesRequest{
 		Account: r.message.Account, Bucket: r.message.Bucket, ReportGaps: r.message.ReportGaps,
-		Cursor: r.Cursor.Clip(started.span).Encode(), StartAtEnd: r.startsAtEnd,
-		MaxChanges: int32(started.maxChangeCount), WaitMs: int32(started.wait.Milliseconds()),
+		Cursor: r.Cursor.Clip(started.span).Encode(), StartAtEnd: r.lacksCursor,
+		AllowMissingFeed: r.lacksCursor && !r.message.StartAtEnd,
+		MaxChanges:       int32(started.maxChangeCount), WaitMs: int32(started.wait.Milliseconds()),
 	}
 	if r.message.Span != nil {
 		request.Span = started.span.Proto()
@@ -184,7 +189,7 @@ func (c *Client) readChanges(
 	}
 	reader.Wait = min(reader.Wait, c.getTimeout(ctx)/2)
 	var response *cellindexv1.ReadChangesResponse
-	if reader.startsAtEnd {
+	if reader.lacksCursor {
 		response, err = reader.readEnd(ctx)
 	}
 	if err == nil && (response == nil || reader.Wait > 0) {

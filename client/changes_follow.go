@@ -39,7 +39,7 @@ func (c *Client) FollowChanges(
 
 // waitForStart repeats readEnd while a cell is down.
 func (r *changeReader) waitForStart(ctx context.Context) error {
-	for r.startsAtEnd {
+	for r.lacksCursor {
 		switch _, err := r.readEnd(ctx); {
 		case err == nil:
 		case isFinal(cellindexv1.AsError(err)) || r.client.closed.Load():

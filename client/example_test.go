@@ -102,12 +102,12 @@ func ExampleClient_Start() {
 
 // A call with the same request ID and commit deadline returns the first result,
 // so it is safe to repeat a conditional write whose outcome is unknown.
-func ExampleClient_NewDeadline() {
+func ExampleClient_NewKeyDeadline() {
 	ctx := context.Background()
 	index := connectAndCreateBucket(ctx, "locks")
 	defer index.Close()
 
-	deadline, err := index.NewDeadline(ctx, "acme", "locks", 30*time.Second)
+	deadline, err := index.NewKeyDeadline(ctx, "acme", "locks", "owner", 30*time.Second)
 	exitOnError(err)
 	request := &cellindexv1.PutObjectRequest{
 		Account: "acme", Bucket: "locks", Key: "owner", Etag: emptyETag, Location: []byte("first"), IfNoneMatch: "*",

@@ -166,8 +166,11 @@ func (p *Partitions) Merge(ctx context.Context, boundary routing.Position) error
 			return err
 		}
 		lower, upper := e.state.FindOwned(scope.Span.Start()), e.state.FindOwned(boundary)
-		resumeTimes := [2]time.Duration{lower.ResumeTime, upper.ResumeTime}
-		if err := e.evaluator.MergePartitions(transaction, scope, boundary.ObjectKey, resumeTimes); err != nil {
+		sides := [2]index.MergedSide{
+			{ResumeTime: lower.ResumeTime, HistoryID: uint64(lower.HistoryID)},
+			{ResumeTime: upper.ResumeTime, HistoryID: uint64(upper.HistoryID)},
+		}
+		if err := e.evaluator.MergePartitions(transaction, scope, boundary.ObjectKey, sides); err != nil {
 			return err
 		}
 		return e.setState(transaction, next)

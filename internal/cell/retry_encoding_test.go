@@ -23,7 +23,8 @@ import (
 
 // listEmptyMutations returns a request of each method with a request ID, by the method's name.
 func listEmptyMutations() map[string]*cellindexv1.Request {
-	mutations, fields := map[string]*cellindexv1.Request{}, new(cellindexv1.Request).ProtoReflect().Descriptor().Fields()
+	mutations := map[string]*cellindexv1.Request{}
+	fields := new(cellindexv1.Request).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		request := &cellindexv1.Request{}
 		if request.ProtoReflect().Mutable(fields.Get(i)); request.IsMutation() {
@@ -188,7 +189,8 @@ func TestEveryMutationTakesEffectOnceInTwoEncodings(t *testing.T) {
 		r.send(&cellindexv1.UpdateObjectLocationRequest{Key: "a", ExpectedLocation: []byte("1"), Location: []byte("2")})
 		r.send(&cellindexv1.PutObjectLegalHoldRequest{Key: "a", Enabled: true})
 		r.send(&cellindexv1.PutObjectRetentionRequest{
-			Key: "a", Mode: cellindexv1.ObjectRetention_GOVERNANCE, RetainUntilMs: time.Now().Add(time.Hour).UnixMilli(),
+			Key: "a", Mode: cellindexv1.ObjectRetention_GOVERNANCE,
+			RetainUntilMs: time.Now().Add(time.Hour).UnixMilli(),
 		})
 		r.send(&cellindexv1.DeleteObjectRequest{Key: "a"})
 		r.send(&cellindexv1.DeleteObjectsRequest{Objects: []*cellindexv1.ObjectIdentifier{{Key: "a"}, {Key: "b"}}})

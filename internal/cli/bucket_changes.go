@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -19,6 +20,9 @@ import (
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 )
+
+// idleCursorInterval limits the writes of the cursor file while no change arrives.
+const idleCursorInterval = 10 * time.Second
 
 // changePrinter writes pages of a change feed as JSON Lines.
 type changePrinter struct {
@@ -39,12 +43,12 @@ func newBucketChangesCommand(env *environment) *cobra.Command {
 		if !follows {
 			return printer.printAvailable(ctx, region, request)
 		}
-		isStored := false
+		var storeTime time.Time
 		err = region.FollowChanges(ctx, request, func(page *cellindexv1.ReadChangesResponse) error {
-			if isStored && len(page.Changes) == 0 {
-				return nil // The stored cursor stays valid while the bucket is idle.
+			if len(page.Changes) == 0 && time.Since(storeTime) < idleCursorInterval {
+				return nil
 			}
-			isStored = true
+			storeTime = time.Now()
 			return printer.printPage(page)
 		})
 		if ctx.Err() != nil {

@@ -467,8 +467,8 @@ type ReadChangesRequest struct {
 	// Restricts a bucket's changes to these keys. Those of the whole bucket belong to the empty key.
 	Keys *KeyRange `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
 	// A next_cursor or the change_cursor of an export, or the concatenation of such cursors for disjoint ranges.
-	// It must cover the request's keys or span, and may cover more. Empty starts at the oldest retained change.
-	// It can have up to 1,024 ranges per span or partition.
+	// It must cover the request's keys or span, and may cover more. It can have up to 1,024 ranges per span or
+	// partition. Empty starts at the oldest retained change, which needs an answer from each cell.
 	Cursor []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// 0 selects the default, which is also the maximum: 1,000. A page also ends once it has 1 MiB.
 	MaxChanges int32 `protobuf:"varint,6,opt,name=max_changes,json=maxChanges,proto3" json:"max_changes,omitempty"`
@@ -476,10 +476,12 @@ type ReadChangesRequest struct {
 	WaitMs int32 `protobuf:"varint,7,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Returns a GAP for the affected bucket and continues, instead of failing with CHANGES_LOST.
 	ReportGaps bool `protobuf:"varint,8,opt,name=report_gaps,json=reportGaps,proto3" json:"report_gaps,omitempty"`
-	// Without a cursor: starts after the latest change instead, which needs an answer from each cell.
-	StartAtEnd    bool `protobuf:"varint,9,opt,name=start_at_end,json=startAtEnd,proto3" json:"start_at_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Without a cursor: starts after the latest change instead.
+	StartAtEnd bool `protobuf:"varint,9,opt,name=start_at_end,json=startAtEnd,proto3" json:"start_at_end,omitempty"`
+	// Only on the protocol between the Go client and a cell: a deleted bucket, or one without a feed, is no error.
+	AllowMissingFeed bool `protobuf:"varint,10,opt,name=allow_missing_feed,json=allowMissingFeed,proto3" json:"allow_missing_feed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadChangesRequest) Reset() {
@@ -571,6 +573,13 @@ func (x *ReadChangesRequest) GetReportGaps() bool {
 func (x *ReadChangesRequest) GetStartAtEnd() bool {
 	if x != nil {
 		return x.StartAtEnd
+	}
+	return false
+}
+
+func (x *ReadChangesRequest) GetAllowMissingFeed() bool {
+	if x != nil {
+		return x.AllowMissingFeed
 	}
 	return false
 }
@@ -703,7 +712,7 @@ const file_api_cellindex_v1_changes_proto_rawDesc = "" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x18\n" +
 	"\aenabled\x18\x06 \x01(\bR\aenabled\x12*\n" +
 	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"\x1d\n" +
-	"\x1bPutBucketChangeFeedResponse\"\xaf\x02\n" +
+	"\x1bPutBucketChangeFeedResponse\"\xdd\x02\n" +
 	"\x12ReadChangesRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12&\n" +
@@ -716,7 +725,9 @@ const file_api_cellindex_v1_changes_proto_rawDesc = "" +
 	"\vreport_gaps\x18\b \x01(\bR\n" +
 	"reportGaps\x12 \n" +
 	"\fstart_at_end\x18\t \x01(\bR\n" +
-	"startAtEnd\"\xad\x01\n" +
+	"startAtEnd\x12,\n" +
+	"\x12allow_missing_feed\x18\n" +
+	" \x01(\bR\x10allowMissingFeed\"\xad\x01\n" +
 	"\x13ReadChangesResponse\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.cellindex.v1.ChangeR\achanges\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +

@@ -103,6 +103,7 @@ func (m *ReadChangesRequest) CloneVT() *ReadChangesRequest {
 	r.WaitMs = m.WaitMs
 	r.ReportGaps = m.ReportGaps
 	r.StartAtEnd = m.StartAtEnd
+	r.AllowMissingFeed = m.AllowMissingFeed
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -294,6 +295,9 @@ func (this *ReadChangesRequest) EqualVT(that *ReadChangesRequest) bool {
 		return false
 	}
 	if this.StartAtEnd != that.StartAtEnd {
+		return false
+	}
+	if this.AllowMissingFeed != that.AllowMissingFeed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -638,6 +642,16 @@ func (m *ReadChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowMissingFeed {
+		i--
+		if m.AllowMissingFeed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.StartAtEnd {
 		i--
 		if m.StartAtEnd {
@@ -929,6 +943,9 @@ func (m *ReadChangesRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.StartAtEnd {
+		n += 2
+	}
+	if m.AllowMissingFeed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1975,6 +1992,26 @@ func (m *ReadChangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartAtEnd = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowMissingFeed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowMissingFeed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

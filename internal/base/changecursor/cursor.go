@@ -19,8 +19,12 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// MaxEncodedSize holds the cursor of a region of 8,192 cells several times.
-const MaxEncodedSize = 2 << 20
+const (
+	// MaxEncodedSize limits the cursor of a call to one cell.
+	MaxEncodedSize = 2 << 20
+	// maxUncompressedSize limits a caller's cursor. It holds 7,000 partitions with boundaries of the maximum size.
+	maxUncompressedSize = 16 << 20
+)
 
 // PositionSize is the length of an encoded Position.
 const PositionSize = 8 + 4
@@ -66,10 +70,25 @@ type Segment struct {
 	Span      routing.Span
 	HistoryID uint64
 	Position  Position
+	// StartTime is set instead of HistoryID and Position until the reader has reached Span. It is the span time of the
+	// reader's first call. The reader gets the earlier changes that are still retained, and must miss no later one.
+	// If it is 0, the cell sets it.
+	StartTime time.Duration
 }
 
-// HasStarted is false if the reader has no position in the span yet, and so cannot have missed a change.
+// unknownStartTime precedes every change, so the reader must miss none.
+const unknownStartTime = time.Nanosecond
+
+// HasStarted is false if the reader has not reached the span yet.
 func (s Segment) HasStarted() bool { return s.Position != Position{} }
+
+// GetRequiredPosition returns the position after which the reader must get every change.
+func (s Segment) GetRequiredPosition() Position {
+	if s.HasStarted() {
+		return s.Position
+	}
+	return NewEndPosition(s.StartTime)
+}
 
 // Cursor is sorted, and its spans are disjoint. No method modifies it.
 type Cursor []Segment
@@ -97,9 +116,6 @@ func Open(encoded []byte, span routing.Span) (Cursor, error) {
 
 // Parse decodes a result of Encode, or the concatenation of several whose spans are disjoint.
 func Parse(encoded []byte) (parsed Cursor, _ error) {
-	if len(encoded) > MaxEncodedSize {
-		return nil, fmt.Errorf("cursor has %d bytes, expected at most %d", len(encoded), MaxEncodedSize)
-	}
 	for remaining := encoded; len(remaining) > 0; {
 		body, size := protowire.ConsumeBytes(remaining)
 		if isRegionMarker(body) {
@@ -121,7 +137,8 @@ func Parse(encoded []byte) (parsed Cursor, _ error) {
 	return parsed.coalesce(), nil
 }
 
-// An encoded segment has a length prefix, these fixed fields, the two object keys and a checksum.
+// An encoded segment has a length prefix, these fixed fields, the two object keys and a checksum. With the zero
+// position, the field of the history ID holds the start time, which protocol version 5 passes on and ignores.
 const (
 	formatVersion   = 1
 	fixedFieldsSize = 1 + 2*routing.KeySize + 8 + PositionSize
@@ -132,7 +149,11 @@ func (c Cursor) Encode() (encoded []byte) {
 	var body []byte
 	for _, segment := range c {
 		body = append(append(append(body[:0], formatVersion), segment.Span.First[:]...), segment.Span.Last[:]...)
-		body = segment.Position.Append(binary.BigEndian.AppendUint64(body, segment.HistoryID))
+		historyField := segment.HistoryID
+		if !segment.HasStarted() {
+			historyField = uint64(segment.StartTime)
+		}
+		body = segment.Position.Append(binary.BigEndian.AppendUint64(body, historyField))
 		body = append(protowire.AppendString(body, segment.Span.StartKey), segment.Span.EndKey...)
 		encoded = protowire.AppendBytes(encoded, binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body)))
 	}
@@ -148,6 +169,9 @@ func decodeSegment(encoded []byte) (segment Segment, err error) {
 	fields, keys := encoded[1:fixedFieldsSize], encoded[fixedFieldsSize:size]
 	segment.HistoryID = binary.BigEndian.Uint64(fields[2*routing.KeySize:])
 	segment.Position = DecodePosition(fields[2*routing.KeySize+8:])
+	if !segment.HasStarted() {
+		segment.HistoryID, segment.StartTime = 0, max(time.Duration(segment.HistoryID), 0)
+	}
 	startKey, startSize := protowire.ConsumeString(keys)
 	if startSize < 0 || segment.Position.Time < 0 {
 		return Segment{}, errors.New("a field is out of range")
@@ -195,12 +219,22 @@ func (c Cursor) Replace(replacements ...Segment) Cursor {
 	return slices.Concat(c[:first], before, replacements, after, c[end:]).coalesce()
 }
 
+// RewindToOldest returns the cursor of a reader that starts at the oldest changes, when c is at the latest ones.
+func (c Cursor) RewindToOldest() Cursor {
+	rewound := make(Cursor, len(c))
+	for i, segment := range c {
+		rewound[i] = Segment{Span: segment.Span, StartTime: segment.Position.Time}
+	}
+	return rewound.coalesce()
+}
+
 // coalesce joins adjacent segments with equal positions. It reuses the memory of c.
 func (c Cursor) coalesce() Cursor {
 	joined := c[:0]
 	for _, segment := range c {
 		if last := len(joined) - 1; last >= 0 && joined[last].Position == segment.Position &&
-			joined[last].HistoryID == segment.HistoryID && joined[last].Span.End() == segment.Span.Start() {
+			joined[last].HistoryID == segment.HistoryID && joined[last].StartTime == segment.StartTime &&
+			joined[last].Span.End() == segment.Span.Start() {
 			joined[last].Span.Last, joined[last].Span.EndKey = segment.Span.Last, segment.Span.EndKey
 		} else {
 			joined = append(joined, segment)

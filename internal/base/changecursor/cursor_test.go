@@ -31,7 +31,7 @@ func TestCursorMatchesATableOfPositions(t *testing.T) {
 			first := rapid.IntRange(0, len(expected)-1).Draw(t, fmt.Sprint("first ", step))
 			end := rapid.IntRange(first+1, len(expected)).Draw(t, "end")
 			position := NewEndPosition(time.Duration(rapid.IntRange(1, 3).Draw(t, "time")))
-			cursor = cursor.Replace(Segment{routing.NewSpan(testPositions[first], testPositions[end]), 0, position})
+			cursor = cursor.Replace(Segment{routing.NewSpan(testPositions[first], testPositions[end]), 0, position, 0})
 			copy(expected[first:end], slices.Repeat([]Position{position}, end-first))
 		}
 		var concatenated []byte
@@ -49,7 +49,7 @@ func TestCursorMatchesATableOfPositions(t *testing.T) {
 }
 
 func TestDamagedOrPartialCursorIsRefused(t *testing.T) {
-	middle := Segment{routing.NewSpan(testPositions[3], testPositions[4]), 7, NewEndPosition(time.Hour)}
+	middle := Segment{routing.NewSpan(testPositions[3], testPositions[4]), 7, NewEndPosition(time.Hour), 0}
 	cursor := Cursor{{Span: routing.FullSpan}}.Replace(middle)
 	encoded := cursor.Encode()
 	for i := range encoded {

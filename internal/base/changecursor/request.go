@@ -29,16 +29,41 @@ type Request struct {
 	regionKey *routing.Key
 }
 
-// ParseRequest checks everything in message except its names, whose routing key is bucketKey.
+// ParseRequest checks everything in a client's message to a cell except its names, whose routing key is bucketKey.
 // Its error is a *cellindexv1.Error.
-func ParseRequest(message *cellindexv1.ReadChangesRequest, bucketKey routing.Key) (parsed Request, err error) {
+func ParseRequest(message *cellindexv1.ReadChangesRequest, bucketKey routing.Key) (Request, error) {
+	return parseRequest(message, message.GetCursor(), bucketKey)
+}
+
+// ParseCallerRequest is ParseRequest for the message that a client receives.
+func ParseCallerRequest(message *cellindexv1.ReadChangesRequest, bucketKey routing.Key) (Request, error) {
+	cursor, err := decompress(message.GetCursor())
+	if err == nil && len(cursor) == 0 && len(message.GetCursor()) > 0 {
+		err = errors.New("cursor has no position, expected a next_cursor or change_cursor")
+	}
+	if err != nil {
+		return Request{}, cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT, err.Error())
+	}
+	parsed, err := parseRequest(message, cursor, bucketKey)
+	for i := range parsed.Cursor {
+		// Protocol version 5 has issued such segments. Their reader can have started at any time.
+		if segment := &parsed.Cursor[i]; len(cursor) > 0 && !segment.HasStarted() && segment.StartTime == 0 {
+			segment.StartTime = unknownStartTime
+		}
+	}
+	return parsed, err
+}
+
+func parseRequest(
+	message *cellindexv1.ReadChangesRequest, cursor []byte, bucketKey routing.Key,
+) (parsed Request, err error) {
 	if parsed.Span, err = ParseRequestedSpan(message, bucketKey); err != nil {
 		return Request{}, err
 	}
 	parsed.MaxChangeCount = min(int(cmp.Or(message.GetMaxChanges(), MaxChangeCount)), MaxChangeCount)
 	parsed.Wait = time.Duration(message.GetWaitMs()) * time.Millisecond
-	if parsed.Cursor, err = Open(message.GetCursor(), parsed.Span); err == nil && message.GetSpan() != nil {
-		parsed.regionKey, err = new(bucketKey), checkRegionMarkers(message.Cursor, bucketKey)
+	if parsed.Cursor, err = Open(cursor, parsed.Span); err == nil && message.GetSpan() != nil {
+		parsed.regionKey, err = new(bucketKey), checkRegionMarkers(cursor, bucketKey)
 	}
 	if err != nil {
 		return Request{}, cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT, err.Error())

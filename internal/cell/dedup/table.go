@@ -87,28 +87,31 @@ func (t *table) indexStaged() (hasEqualTags bool) {
 	return hasEqualTags
 }
 
-// findPages yields each unexpired page that may hold requestHash.
+// findPages yields each unexpired page that may hold requestHash. It must stay small enough to be inlined,
+// or each lookup allocates.
 func (t *table) findPages(requestHash [2]uint64) iter.Seq[pageID] {
-	s, tag := t.locateShard(requestHash)
-	return s.findPages(tag, contentMask, t.firstSlot)
+	return func(yield func(pageID) bool) {
+		s, tag := t.locateShard(requestHash)
+		s.visitPages(tag, contentMask, t.firstSlot, yield)
+	}
 }
 
 // findCopies yields each page from firstSlot onwards that may hold the item with these hashes.
 func (t *table) findCopies(requestHash [2]uint64, contentHash uint64, firstSlot slot) iter.Seq[pageID] {
-	s, tag := t.locateItem(requestHash, contentHash)
-	return s.findPages(tag, 0, firstSlot)
+	return func(yield func(pageID) bool) {
+		s, tag := t.locateItem(requestHash, contentHash)
+		s.visitPages(tag, 0, firstSlot, yield)
+	}
 }
 
-func (s *shard) findPages(tag, ignoredBits uint64, firstSlot slot) iter.Seq[pageID] {
-	return func(yield func(pageID) bool) {
-		if s.usedCount == 0 {
+func (s *shard) visitPages(tag, ignoredBits uint64, firstSlot slot, yield func(pageID) bool) {
+	if s.usedCount == 0 {
+		return
+	}
+	for i := s.getFirstIndex(tag); s.entries[i].tag != 0; i = s.getNextIndex(i) {
+		entry := s.entries[i]
+		if entry.tag&^ignoredBits == tag && entry.page.slot >= firstSlot && !yield(entry.page) {
 			return
-		}
-		for i := s.getFirstIndex(tag); s.entries[i].tag != 0; i = s.getNextIndex(i) {
-			entry := s.entries[i]
-			if entry.tag&^ignoredBits == tag && entry.page.slot >= firstSlot && !yield(entry.page) {
-				return
-			}
 		}
 	}
 }

@@ -88,7 +88,7 @@ func answerReadChanges(
 	}
 	// An error would also hide the unread keys, whose partitions can still have changes.
 	isComplete := owned.End() == r.Span.End()
-	if err == nil && request.Span == nil && len(r.changes) == 0 && isComplete {
+	if err == nil && request.Span == nil && len(r.changes) == 0 && isComplete && !request.AllowMissingFeed {
 		err = r.bucket.checkHasFeed(request)
 	}
 	if err != nil && !errors.Is(err, errPageEnded) {
@@ -114,32 +114,66 @@ func (b *bucketReader) checkHasFeed(request *cellindexv1.ReadChangesRequest) err
 	return nil
 }
 
-// checkSegments gives each started segment in owned the current history, or fails.
+// checkSegments gives each segment in owned the current history or a start time, or fails.
 func (r *changeRead) checkSegments(owned routing.Span) error {
-	end, segments := changecursor.NewEndPosition(r.scope.Time), r.Cursor.Clip(owned)
+	segments := r.Cursor.Clip(owned)
 	if len(segments) > maxOwnedSegmentCount {
 		return newInvalidArgument("cursor has %d ranges with different positions in span %v, expected at most %d",
 			len(segments), owned, maxOwnedSegmentCount)
 	}
 	var err error
 	for i := 0; i < len(segments) && err == nil; i++ {
-		switch segment := &segments[i]; {
-		case !segment.HasStarted():
-			if r.message.StartAtEnd {
-				segment.HistoryID, segment.Position = r.scope.HistoryID, end
-			}
-		case segment.HistoryID == r.scope.HistoryID && !end.IsBefore(segment.Position):
-		case r.isFull():
-			err = errPageEnded
-		default:
-			err = r.reportGap(segment.Span, "the cursor is from another history, as after a recovery of the cell")
-			segment.HistoryID = r.scope.HistoryID
-			segment.Position = changecursor.NewEndPosition(min(r.scope.ResumeTime, r.scope.Time) - 1).
-				SelectLater(changePosition{})
-		}
+		err = r.checkSegment(&segments[i])
 	}
 	r.Cursor = r.Cursor.Replace(segments...)
 	return err
+}
+
+func (r *changeRead) checkSegment(segment *changecursor.Segment) error {
+	end := changecursor.NewEndPosition(r.scope.Time)
+	isNew := !segment.HasStarted() && segment.StartTime == 0
+	switch isValid, err := r.belongsToHistory(*segment); {
+	case err != nil:
+		return err
+	case isNew && r.message.StartAtEnd:
+		segment.Position = end
+	case isNew:
+		segment.StartTime = r.scope.Time
+	case isValid && !end.IsBefore(segment.GetRequiredPosition()):
+	case r.isFull():
+		return errPageEnded
+	default:
+		err := r.reportGap(segment.Span, "the cursor is from another history, as after a recovery of the cell")
+		if err != nil {
+			return err
+		}
+		segment.Position, segment.StartTime = changePosition{}, r.scope.Time
+		if resumeTime := min(r.scope.ResumeTime, r.scope.Time); resumeTime > 0 {
+			segment.Position, segment.StartTime = changecursor.NewEndPosition(resumeTime-1), 0
+		}
+	}
+	if segment.HistoryID = 0; segment.HasStarted() {
+		segment.HistoryID = r.scope.HistoryID
+	}
+	return nil
+}
+
+// belongsToHistory reports whether no recovery has followed the issue of segment.
+func (r *changeRead) belongsToHistory(segment changecursor.Segment) (bool, error) {
+	if !segment.HasStarted() {
+		return r.scope.ResumeTime <= segment.StartTime, nil
+	}
+	// A merge gives its new history to a span of one bucket.
+	if segment.HistoryID == r.scope.HistoryID || r.scope.Span.First != r.scope.Span.Last {
+		return segment.HistoryID == r.scope.HistoryID, nil
+	}
+	var bucket bucketReader
+	r.cost += changeSeekCost
+	if err := bucket.loadRecord(r.view, r.scope.Span.Start()); err != nil {
+		return false, err
+	}
+	floors, err := bucket.feed.decodeFloors()
+	return floors.continuesHistory(segment.Span, segment.HistoryID, r.scope.HistoryID), err
 }
 
 // reportGap describes the bucket being read, if there is one.
@@ -166,8 +200,8 @@ func (r *changeRead) advanceToEnd(owned routing.Span) error {
 	for end := changecursor.NewEndPosition(r.scope.Time); ; {
 		segments := r.Cursor.Clip(owned)
 		target := slices.MaxFunc(segments, func(a, b changecursor.Segment) int {
-			return a.Position.Compare(b.Position)
-		}).Position
+			return a.GetRequiredPosition().Compare(b.GetRequiredPosition())
+		}).GetRequiredPosition()
 		if !slices.ContainsFunc(segments, func(s changecursor.Segment) bool { return s.Position != target }) {
 			if target == end {
 				return nil
@@ -209,17 +243,13 @@ func (r *changeRead) advanceSegment(segment changecursor.Segment, target changeP
 		if err := cmp.Or(err, r.bucket.checkBounds(partition)); err != nil {
 			return err
 		}
-		for i, floor := range floors {
-			part := routing.Span{First: keys.First, Last: keys.Last, StartKey: floor.startKey}
-			if i+1 < len(floors) {
-				part.EndKey = floors[i+1].startKey
-			}
-			part, overlaps := part.Intersect(keys)
+		for i, floor := range floors.ranges {
+			part, overlaps := floors.clipKeys(keys, i)
 			if !overlaps {
 				continue
 			}
 			reached = part.Start()
-			if err := r.readKeys(part, segment.Position, floor.position, target); err != nil {
+			if err := r.readKeys(part, segment, floor.position, target); err != nil {
 				return err
 			}
 		}
@@ -278,9 +308,9 @@ func (r *changeRead) visitBuckets(keys []routing.Key, visit func(partition routi
 	return nil
 }
 
-// readKeys adds the changes of keys, which have one floor, after passed and up to target.
-func (r *changeRead) readKeys(keys routing.Span, passed, floor, target changePosition) error {
-	if hasLoss := passed != (changePosition{}) && passed.IsBefore(floor); hasLoss {
+// readKeys adds the changes of keys, which have one floor, after segment and up to target.
+func (r *changeRead) readKeys(keys routing.Span, segment changecursor.Segment, floor, target changePosition) error {
+	if hasLoss := segment.GetRequiredPosition().IsBefore(floor); hasLoss {
 		if r.message.ReportGaps && target.IsBefore(floor) {
 			return nil // The next round reports it.
 		}
@@ -292,7 +322,8 @@ func (r *changeRead) readKeys(keys routing.Span, passed, floor, target changePos
 			return err
 		}
 	}
-	if passed = passed.SelectLater(floor); !passed.IsBefore(r.bucket.feed.last) || !passed.IsBefore(target) {
+	passed := segment.Position.SelectLater(floor)
+	if !passed.IsBefore(r.bucket.feed.last) || !passed.IsBefore(target) {
 		return nil
 	}
 	reached, hasProgress := passed, false
@@ -305,7 +336,9 @@ func (r *changeRead) readKeys(keys routing.Span, passed, floor, target changePos
 				return kv.ErrStopScan
 			// Two merged partitions can have used one position, and no cursor lies between such changes.
 			case position != reached && r.isFull() && (hasProgress || len(r.changes) > 0):
-				r.setPosition(keys, reached)
+				if reached != (changePosition{}) {
+					r.setPosition(keys, reached)
+				}
 				return errPageEnded
 			default:
 				reached, hasProgress = position, true

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/changecursor"
@@ -23,22 +22,9 @@ type feedState struct {
 	last changePosition
 	// size is that of all stored items, of which secondSize is in the second stream of a transfer.
 	size, secondSize int64
-	// encodedFloors is the result of encodeFloors, so that a write need not decode it.
+	// encodedFloors is an encoded changeFloors, so that a write need not decode it.
 	encodedFloors []byte
 }
-
-// changeFloor applies to the keys from startKey to the next floor. A partition has several after a merge,
-// because the times of the two sides are not comparable.
-//
-// Invariant: the streams have every change of those keys after position. Any cursor before it has lost a change.
-type changeFloor struct {
-	// startKey is empty in the first floor.
-	startKey string
-	position changePosition
-}
-
-// maxFloorCount bounds the size of a bucketRecord. A further floor raises the one before it.
-const maxFloorCount = 8
 
 func (f *feedState) encode(buffer []byte) []byte {
 	return appendField(appendInteger(appendInteger(f.last.Append(buffer), f.size), f.secondSize), f.encodedFloors)
@@ -54,33 +40,6 @@ func (d *decoder) readChangePosition() (position changePosition) {
 		position = changecursor.DecodePosition(encoded)
 	}
 	return position
-}
-
-func encodeFloors(floors []changeFloor) (encoded []byte) {
-	floors = slices.CompactFunc(floors, func(a, b changeFloor) bool { return a.position == b.position })
-	for ; len(floors) > maxFloorCount; floors = slices.Delete(floors, 1, 2) {
-		floors[0].position = floors[0].position.SelectLater(floors[1].position)
-	}
-	if len(floors) == 1 && floors[0].position == (changePosition{}) {
-		return nil
-	}
-	floors[0].startKey = ""
-	for _, floor := range floors {
-		encoded = floor.position.Append(appendField(encoded, floor.startKey))
-	}
-	return encoded
-}
-
-// decodeFloors returns at least one.
-func (f *feedState) decodeFloors() (floors []changeFloor, _ error) {
-	d := decoder{remaining: f.encodedFloors}
-	for d.hasMore() {
-		floors = append(floors, changeFloor{d.readString(), d.readChangePosition()})
-	}
-	if floors == nil {
-		floors = make([]changeFloor, 1)
-	}
-	return floors, d.finish("change floors", f.encodedFloors)
 }
 
 func (b *bucketWriter) putBucketChangeFeed(
@@ -118,7 +77,7 @@ func (b *bucketWriter) discardChanges() {
 	}
 	b.pendingChanges = pendingChanges{encoded: b.pendingChanges.encoded[:0]}
 	b.feed.last, b.feed.size, b.feed.secondSize = getChunkEnd(b.allocateChunkPosition()), 0, 0
-	b.feed.encodedFloors = encodeFloors([]changeFloor{{position: b.feed.last}})
+	b.feed.encodedFloors = changeFloors{ranges: []changeFloor{{position: b.feed.last}}}.encode()
 }
 
 // discardRepairedChanges also deletes what a split that a recovery has undone left under the partition's start.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -83,24 +84,31 @@ func (f *feedState) splitAt(boundary string) (upper feedState, _ error) {
 	upper = *f
 	upper.size, upper.secondSize = f.secondSize, 0
 	f.size, f.secondSize = f.size-f.secondSize, 0
-	lowerCount := len(floors)
-	for floors[lowerCount-1].startKey >= boundary {
-		lowerCount--
+	index, upperFloors := floors.findRange([]byte(boundary)), floors
+	upperFloors.ranges = slices.Clone(floors.ranges[index:])
+	if floors.ranges[index].startKey != boundary {
+		index++
 	}
-	upperFloors := slices.Clone(floors[lowerCount-1:])
-	if len(upperFloors) > 1 && upperFloors[1].startKey == boundary {
-		upperFloors = upperFloors[1:]
-	}
-	f.encodedFloors, upper.encodedFloors = encodeFloors(floors[:lowerCount]), encodeFloors(upperFloors)
+	floors.ranges = floors.ranges[:index]
+	f.encodedFloors, upper.encodedFloors = floors.encode(), upperFloors.encode()
 	return upper, err
 }
 
-// addUpper extends f by the partition at boundary, whose stream becomes the second one.
-func (f *feedState) addUpper(upper *feedState, boundary string) error {
+// addUpper extends f by the partition at boundary, whose stream becomes the second one. The other parameters
+// are those of MergePartitions.
+func (f *feedState) addUpper(upper *feedState, boundary string, scope *Scope, sides [2]MergedSide) error {
 	floors, err := f.decodeFloors()
 	upperFloors, upperErr := upper.decodeFloors()
-	upperFloors[0].startKey = boundary
-	f.encodedFloors, f.last = encodeFloors(append(floors, upperFloors...)), f.last.SelectLater(upper.last)
-	f.hasBeenEnabled, f.size, f.secondSize = f.hasBeenEnabled || upper.hasBeenEnabled, f.size+upper.size, upper.size
+	f.hasBeenEnabled = f.hasBeenEnabled || upper.hasBeenEnabled
+	// The reader of a span also has a position for a bucket without a feed.
+	if scope.SupportsProtocol(peerpb.ProtocolV6) && (f.hasBeenEnabled || sides[0].HistoryID != sides[1].HistoryID) {
+		f.hasBeenEnabled = true
+		floors.recordMerge(scope.Time, sides[0].HistoryID, scope.HistoryID)
+		upperFloors.recordMerge(scope.Time, sides[1].HistoryID, scope.HistoryID)
+	}
+	upperFloors.ranges[0].startKey = boundary
+	floors.ranges = append(floors.ranges, upperFloors.ranges...)
+	f.encodedFloors, f.last = floors.encode(), f.last.SelectLater(upper.last)
+	f.size, f.secondSize = f.size+upper.size, upper.size
 	return cmp.Or(err, upperErr)
 }

@@ -13,14 +13,13 @@ const maxTrimSize = 16 << 20
 
 // ChangeTrim deletes the oldest changes of one partition.
 type ChangeTrim struct {
-	// The trim applies only while the record has partition and encodedFloors, which identify its oldest changes.
-	partition     routing.Span
-	encodedFloors []byte
+	// The trim applies only while the record has partition and encodedFloors, and the first chunk exists.
+	// raisedFloors then replaces encodedFloors.
+	partition                   routing.Span
+	encodedFloors, raisedFloors []byte
 	// chunks ascend, and their items have size.
 	chunks []changePosition
 	size   int64
-	// lastChange is the position of the last item, at which a cursor has lost nothing.
-	lastChange changePosition
 	// HasMore means that a further trim can be due.
 	HasMore bool
 }
@@ -34,6 +33,10 @@ func PlanChangeTrim(view kv.Reader, scope Scope, retention time.Duration, maxSiz
 		return nil, err
 	}
 	trim.encodedFloors = bytes.Clone(bucket.feed.encodedFloors)
+	floors, err := bucket.feed.decodeFloors()
+	if err != nil {
+		return nil, err
+	}
 	dueTime := scope.Time - scope.SkippedTime - retention
 	visit := func(start changePosition, chunk *changeChunk) error {
 		isDue := chunk.elapsedTime <= dueTime || bucket.feed.size-trim.size > maxSize
@@ -41,13 +44,16 @@ func PlanChangeTrim(view kv.Reader, scope Scope, retention time.Duration, maxSiz
 			return kv.ErrStopScan
 		}
 		trim.chunks, trim.size = append(trim.chunks, start), trim.size+chunk.sumItemSizes()
-		trim.lastChange = chunk.items[len(chunk.items)-1].getPosition(start)
+		for i := range chunk.items {
+			floors.recordDeletion(chunk.items[i].key, chunk.items[i].getPosition(start))
+		}
 		return nil
 	}
-	// A floor that encodeFloors has raised is above stored changes, so the scan cannot start there.
+	// A floor that limitRanges has raised is above stored changes, so the scan cannot start there.
 	if err := scanChanges(view, changePosition{}, bucket.listChangeStreams(), visit); err != nil || trim.chunks == nil {
 		return nil, err
 	}
+	trim.raisedFloors = floors.encode()
 	return trim, nil
 }
 
@@ -66,21 +72,20 @@ func (e *Evaluator) ApplyChangeTrim(transaction kv.Transaction, trim *ChangeTrim
 	if err != nil || !bucket.canTrim(trim.partition) || !bytes.Equal(bucket.feed.encodedFloors, trim.encodedFloors) {
 		return err
 	}
-	floors, err := bucket.feed.decodeFloors()
-	for i := range floors {
-		floors[i].position = floors[i].position.SelectLater(trim.lastChange)
+	if _, found, err := transaction.Get(appendChangeKey(nil, stream, trim.chunks[0])); !found {
+		return err
 	}
-	bucket.feed.encodedFloors, bucket.modified = encodeFloors(floors), true
+	bucket.feed.encodedFloors, bucket.modified = trim.raisedFloors, true
 	bucket.feed.size -= trim.size
 	if len(trim.chunks) > maxPointDeletionCount {
 		transaction.DeleteRange(kv.Range{
 			Start: appendChangeKey(nil, stream, trim.chunks[0]),
-			End:   appendChangeKey(nil, stream, getChunkEnd(trim.lastChange)),
+			End:   appendChangeKey(nil, stream, getChunkEnd(trim.chunks[len(trim.chunks)-1])),
 		})
-		return err
+		return nil
 	}
 	for _, start := range trim.chunks {
 		transaction.Delete(appendChangeKey(nil, stream, start))
 	}
-	return err
+	return nil
 }

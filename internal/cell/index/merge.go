@@ -8,11 +8,17 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
+// MergedSide has the fields of the Scope that one of two merged partitions had.
+type MergedSide struct {
+	ResumeTime time.Duration
+	HistoryID  uint64
+}
+
 // MergePartitions removes boundary, in the log entry that joins two spans. scope has the joined span. Its elapsed
 // time must not exceed that of either part, because the stored times of garbage and completions stay unchanged.
-// resumeTimes has the Scope.ResumeTime of the lower and the upper part. Errors are as for BeginSplit.
+// sides describes the lower and the upper part. Errors are as for BeginSplit.
 func (e *Evaluator) MergePartitions(
-	transaction kv.Transaction, scope Scope, boundary string, resumeTimes [2]time.Duration,
+	transaction kv.Transaction, scope Scope, boundary string, sides [2]MergedSide,
 ) error {
 	lowerSpan, upperSpan := scope.getPartition(), scope.getPartition()
 	if boundary == lowerSpan.StartKey || !isInKeyRange(boundary, lowerSpan.StartKey, lowerSpan.EndKey) {
@@ -39,10 +45,10 @@ func (e *Evaluator) MergePartitions(
 		side.flushChanges()
 	}
 	lower.setScope(scope)
-	if err := lower.feed.addUpper(&upper.feed, boundary); err != nil {
+	if err := lower.feed.addUpper(&upper.feed, boundary, &scope, sides); err != nil {
 		return err
 	}
-	if err := lower.addRecord(&upper.bucketReader, scope, resumeTimes); err != nil {
+	if err := lower.addRecord(&upper.bucketReader, scope, sides); err != nil {
 		return err
 	}
 	hasUpperStream := upper.usage.garbage.count > 0 || upper.feed.size > 0
@@ -66,9 +72,9 @@ func (b *bucketReader) checkIsMergeable(scope *Scope) error {
 }
 
 // addRecord extends the partition by the following one.
-func (b *bucketWriter) addRecord(upper *bucketReader, scope Scope, resumeTimes [2]time.Duration) error {
-	ranges := append(b.listMergedRanges(b.getPartition(), resumeTimes[0]),
-		upper.listMergedRanges(upper.getPartition(), resumeTimes[1])...)
+func (b *bucketWriter) addRecord(upper *bucketReader, scope Scope, sides [2]MergedSide) error {
+	ranges := append(b.listMergedRanges(b.getPartition(), sides[0].ResumeTime),
+		upper.listMergedRanges(upper.getPartition(), sides[1].ResumeTime)...)
 	b.addCombinedFields(&upper.bucketRecord)
 	b.end, b.modified = upper.end, true
 	b.lastDisownedChunk = max(b.lastDisownedChunk, upper.lastDisownedChunk)

@@ -146,7 +146,7 @@ func TestMergeKeepsTheLastRecoveryOfEachSide(t *testing.T) {
 	f.moveSpan(f.spans[1], f.cells[0])
 	cell, scope := f.findPartition("")
 	scope.Span, scope.ResumeTime = routing.FullSpan, time.Hour
-	require.NoError(t, cell.evaluator.MergePartitions(cell.store, scope, "m", [2]time.Duration{time.Hour, 0}))
+	require.NoError(t, cell.evaluator.MergePartitions(cell.store, scope, "m", [2]MergedSide{{ResumeTime: time.Hour}}))
 	readResumeTime := func(startKey string, current time.Duration) time.Duration {
 		found, err := ReadResumeTime(cell.copyState().store, toPosition(""), routing.Span{StartKey: startKey}, current)
 		require.NoError(t, err)

@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -350,9 +351,12 @@ func (f *splitFixture) tryMerge(boundary string) error {
 	f.moveSpan(upper, merged.cell)
 	merged.Span = routing.NewSpan(merged.Start(), upper.End())
 	merged.skippedTime = max(merged.skippedTime, upper.skippedTime)
+	sides := [2]MergedSide{{f.scope.ResumeTime, merged.historyID}, {f.scope.ResumeTime, upper.historyID}}
+	if merged.historyID != upper.historyID {
+		merged.historyID = rand.Uint64()
+	}
 	scope := f.newScope(&merged, testBucketKey)
-	resumeTimes := [2]time.Duration{scope.ResumeTime, scope.ResumeTime}
-	err := merged.cell.evaluator.MergePartitions(merged.cell.store, scope, boundary, resumeTimes)
+	err := merged.cell.evaluator.MergePartitions(merged.cell.store, scope, boundary, sides)
 	if err == nil {
 		f.spans = slices.Replace(f.spans, upperIndex-1, upperIndex+1, &merged)
 	}

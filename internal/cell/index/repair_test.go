@@ -294,8 +294,8 @@ func TestLostPartitionNeverCallsItsLocationsUnreferenced(t *testing.T) {
 			require.Equal(t, pb.ResolveLocationResponse_UNREFERENCED, state, "a write of the current history")
 		}
 		requireKeptLocation()
-		f.spans[0].historyID = 1 // A merge of two histories starts a new one.
 		f.mergeAll()
+		f.spans[0].historyID = 1 // A merge of two histories starts a new one.
 		requireKeptLocation()
 		f.splitAt("m")
 		requireKeptLocation()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/changecursor"
@@ -77,5 +78,72 @@ func TestCursorWithTooManyRangesInOneSpanIsRejected(t *testing.T) {
 		request.Cursor = cursor.Encode()
 		_, err = writer.client.ReadChanges(t.Context(), request)
 		require.ErrorContains(t, err, "1025 ranges")
+	})
+}
+
+func TestFirstCursorReportsTheLossOfALaterChangeInEachPartition(t *testing.T) {
+	Run(t, Config{CellCount: 2}, func(t *testing.T, region *Region) {
+		b, request := newSplitFeed(region)
+		writer := b.writer.client
+		request.Cursor = nil
+		// The first page has the answer of one partition, which the order of the replies selects.
+		var cursors [][]byte
+		for range 16 {
+			err := writer.FollowChanges(t.Context(), request, func(page *cellindexv1.ReadChangesResponse) error {
+				cursors = append(cursors, page.NextCursor)
+				return context.Canceled
+			})
+			require.ErrorIs(t, err, context.Canceled)
+		}
+		require.NoError(t, region.updateRetention(&cellindexv1.UpdateRetentionRequest{
+			ChangeFeed: &cellindexv1.ChangeFeedSettings{Retention: durationpb.New(2 * time.Second)},
+		}))
+		require.NoError(t, putKey(t.Context(), writer, "z"))
+		region.WaitUntil("the change has expired", func(*cellindexv1.RegionStatus) bool {
+			return len(b.writer.readChangedKeys(t, request.CloneVT())) == 0
+		})
+		for _, request.Cursor = range cursors {
+			_, err := writer.ReadChanges(t.Context(), request)
+			require.ErrorIs(t, err, cellindexv1.Error_CHANGES_LOST)
+		}
+	})
+}
+
+func TestFirstPageNeedsEveryCellButNoExistingBucket(t *testing.T) {
+	Run(t, Config{NodeCount: 6, CellCount: 2}, func(t *testing.T, region *Region) {
+		b, request := newSplitFeed(region)
+		writer := b.writer.client
+		request.Cursor = nil
+		_, err := writer.DeleteBucket(t.Context(),
+			&cellindexv1.DeleteBucketRequest{Account: bulkName, Bucket: bulkName})
+		require.NoError(t, err)
+		require.Len(t, b.writer.readChangedKeys(t, request.CloneVT()), 2)
+
+		PowerOff(region.WaitForVoters(writer.LocateKey(bulkName, bulkName, "z"))...)
+		_, err = writer.ReadChanges(t.Context(), request)
+		require.ErrorIs(t, err, cellindexv1.Error_UNAVAILABLE)
+	})
+}
+
+func TestCursorSurvivesTheMergeOfARecoveredPartition(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		region.enableChangeFeedsByDefault()
+		p := startRestoreProbe(region, time.Hour)
+		b := splitBucket{p.injector}
+		b.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
+		require.NoError(t, putKey(t.Context(), p.writer.client, "y"))
+		p.source = p.writer.client.LocateKey(bulkName, bulkName, "z")
+		p.recoverFromFollower(func() {})
+		requests := []*cellindexv1.ReadChangesRequest{
+			{Account: bulkName, Bucket: bulkName, StartAtEnd: true}, {Span: routing.FullSpan.Proto(), StartAtEnd: true},
+		}
+		for _, request := range requests {
+			require.Empty(t, p.writer.readChangedKeys(t, request))
+		}
+		require.NoError(t, putKey(t.Context(), p.writer.client, "z"))
+		b.runOperation(cellindexv1.Operation_MERGE_BUCKET, "m")
+		for _, request := range requests {
+			require.Equal(t, []string{"z"}, p.writer.readChangedKeys(t, request))
+		}
 	})
 }

@@ -196,13 +196,13 @@ func runRandomDeletions(t *testing.T, region *Region, partitionCount int, callIn
 		senderHosts = append(senderHosts, host)
 		calls.Go(func() {
 			for index := uint64(0); concurrent.Sleep(ctx, senderCount*callInterval); index++ {
-				calls.Go(func() { load.runCall(sender, fmt.Sprint(host, "-", index), rand.New(rand.NewPCG(seed, index))) })
+				random := rand.New(rand.NewPCG(seed, index))
+				calls.Go(func() { load.runCall(sender, fmt.Sprint(host, "-", index), random) })
 			}
 		})
 	}
-	stopChanges := b.repartitionBuckets(map[string]keyChooser{bulkName + "/" + bulkName: func(random *rand.Rand) string {
-		return formatPrefix(1 + random.IntN(load.prefixCount-1))
-	}})
+	chooseKey := func(random *rand.Rand) string { return formatPrefix(1 + random.IntN(load.prefixCount-1)) }
+	stopChanges := b.repartitionBuckets(map[string]keyChooser{bulkName + "/" + bulkName: chooseKey})
 	for range faultStepCount {
 		// The calls of one sender, or their replies, wait on the links of some nodes.
 		host, machine := chooseRandomElement(b.Random, senderHosts), chooseRandomElement(b.Random, b.DataMachines())
@@ -236,5 +236,35 @@ func runRandomDeletions(t *testing.T, region *Region, partitionCount int, callIn
 func TestRandomDeleteObjectsApplyEachEntryOnce(t *testing.T) {
 	runSeeds(t, []Config{{NodeCount: 4, CellCount: 3}}, func(t *testing.T, region *Region) {
 		runRandomDeletions(t, region, 3, 100*time.Millisecond)
+	})
+}
+
+// The test follows "Span time" of docs/using/api.md.
+func TestDocumentedDeadlinesWorkAfterAnOutageOfAnotherPartition(t *testing.T) {
+	t.Parallel()
+	Run(t, Config{NodeCount: 6, CellCount: 2}, func(t *testing.T, region *Region) {
+		b := newSplitBucket(region)
+		b.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
+		PowerOff(region.WaitForVoters(b.listPartitions()[0].Cell)...)
+		time.Sleep(40 * time.Second)
+		region.StartAll()
+		region.WaitUntilHealthy()
+		putWithDeadlineOf := func(lookupKey string) error {
+			described, err := b.writer.client.GetBucket(t.Context(),
+				&cellindexv1.GetBucketRequest{Account: bulkName, Bucket: bulkName, Key: lookupKey})
+			require.NoError(t, err)
+			_, err = b.writer.client.PutObject(t.Context(), &cellindexv1.PutObjectRequest{
+				Account: bulkName, Bucket: bulkName, Key: "z", RequestId: client.NewRequestID(),
+				CommitDeadline: described.SpanTime + int64(30*time.Second), HistoryId: described.HistoryId,
+			})
+			return err
+		}
+		require.NoError(t, putWithDeadlineOf("z"))
+		require.ErrorContains(t, putWithDeadlineOf(""), "GetBucket with the object's key")
+
+		deletion := newBulkDeletion("a", "z")
+		deletion.RequestId = client.NewRequestID()
+		_, err := sendWholeRequest(t.Context(), b.writer.client, deletion.Envelope())
+		require.NoError(t, err)
 	})
 }

@@ -51,20 +51,20 @@ ChangesNeverExpire:
 
 ReaderPassesAFloor:
   package: internal/cell/index
-  original: 'hasLoss := passed != (changePosition{}) && passed.IsBefore(floor); hasLoss'
+  original: 'hasLoss := segment.GetRequiredPosition().IsBefore(floor); hasLoss'
   replacement: 'hasLoss := false; hasLoss'
   tests: TestTrimFailsOnlyTheReadersThatAreBehindIt
 
 CursorOfAnotherHistoryIsAccepted:
   package: internal/cell/index
-  original: 'case segment.HistoryID == r.scope.HistoryID && !end.IsBefore(segment.Position):'
-  replacement: 'case !end.IsBefore(segment.Position):'
+  original: 'case isValid && !end.IsBefore(segment.GetRequiredPosition()):'
+  replacement: 'case (isValid || true) && !end.IsBefore(segment.GetRequiredPosition()):'
   tests: TestCursorOfAnotherHistoryIsRefused
 
 CursorOfALaterTimeIsAccepted:
   package: internal/cell/index
-  original: 'case segment.HistoryID == r.scope.HistoryID && !end.IsBefore(segment.Position):'
-  replacement: 'case segment.HistoryID == r.scope.HistoryID:'
+  original: 'case isValid && !end.IsBefore(segment.GetRequiredPosition()):'
+  replacement: 'case isValid:'
   tests: TestCursorOfAnotherHistoryIsRefused
 
 ImportBypassesTheFeed:
@@ -105,8 +105,8 @@ PartitionIgnoresTheFeedSetting:
 
 MergeForgetsTheUpperFloor:
   package: internal/cell/index
-  original: 'encodeFloors(append(floors, upperFloors...))'
-  replacement: 'encodeFloors(floors)'
+  original: 'floors.ranges = append(floors.ranges, upperFloors.ranges...)'
+  replacement: ''
   tests: TestMergeKeepsTheFloorOfEachSide
 
 MergeLeavesTheUpperChanges:
@@ -137,7 +137,20 @@ OutdatedTrimApplies:
   package: internal/cell/index
   original: '|| !bytes.Equal(bucket.feed.encodedFloors, trim.encodedFloors) {'
   replacement: '{'
-  tests: TestTrimFailsOnlyTheReadersThatAreBehindIt
+  tests: TestTrimFromBeforeAMergeIsOutdated
+
+FormerHistorySurvivesARecovery:
+  package: internal/cell/index
+  original: 'return f.historyID == currentID'
+  replacement: 'return true'
+  tests: TestCursorSurvivesMergesOfHistoriesButNoRecovery
+
+UnreachedSegmentHasNoStartTime:
+  package: internal/base/changecursor
+  original: 'Segment{Span: segment.Span, StartTime: segment.Position.Time}'
+  replacement: 'Segment{Span: segment.Span}'
+  test_package: internal/testing/simulation
+  tests: TestFirstCursorReportsTheLossOfALaterChangeInEachPartition
 
 SpanIgnoresTheLimitOfAccounts:
   package: internal/base/changecursor
@@ -148,8 +161,8 @@ SpanIgnoresTheLimitOfAccounts:
 
 DeletedBucketHidesItsUnreadPartitions:
   package: internal/cell/index
-  original: '&& len(r.changes) == 0 && isComplete {'
-  replacement: '&& len(r.changes) == 0 {'
+  original: '&& len(r.changes) == 0 && isComplete &&'
+  replacement: '&& len(r.changes) == 0 &&'
   tests: TestDeletedPartitionNamesTheUnreadKeys
 
 EmptyPageOmitsALostCell:
