@@ -7,6 +7,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 // maxHandshakeCount spreads the handshakes of many front ends that start together.
@@ -27,7 +28,7 @@ func (c *Client) ConnectAll(ctx context.Context) {
 	connectNode := func(ctx context.Context, _ int, node routing.Node) error {
 		ctx, cancel := context.WithTimeout(ctx, refreshInterval)
 		defer cancel()
-		_ = c.sendPing(ctx, node, nil) // The search below tries again.
+		_ = c.sendPing(ctx, node, &callpb.Call{}) // The search below tries again.
 		return nil
 	}
 	// The order of a map is random. In a common one, such front ends would all load the same few nodes.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -126,7 +127,7 @@ func (t *nodeTable) pingUntilAnswered(address string) bool {
 		if stream := t.client.streams.Stream(address); stream.Err() != nil {
 			nextTime = nextTime.Add(-min(stream.GetReaderIdleDuration(), backoffInterval))
 		}
-		if err := t.client.sendPing(ctx, routing.Node{Name: address, Address: address}, nil); err == nil {
+		if err := t.client.sendPing(ctx, routing.Node{Name: address, Address: address}, &callpb.Call{}); err == nil {
 			return true
 		}
 		if !concurrent.Sleep(ctx, backoffInterval) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
@@ -19,19 +20,22 @@ func (c *Client) Ping(ctx context.Context, nodeName string) error {
 	if !found {
 		return fmt.Errorf("ping node %q: not in the routing map", nodeName)
 	}
-	return c.sendPing(ctx, node, nil)
+	return c.sendPing(ctx, node, &callpb.Call{})
 }
 
-func (c *Client) sendPing(ctx context.Context, node routing.Node, unreachableNodes []string) error {
+func (c *Client) sendPing(ctx context.Context, node routing.Node, ping *callpb.Call) error {
 	id, answered := c.pings.add()
-	defer c.pings.completePing(id)
+	defer c.pings.completePing(id, nil)
 	stream := c.streams.Stream(node.Address)
-	ping := &callpb.Call{Kind: callpb.Call_PING, Id: id, Cell: uint32(pingCell), UnreachableNodes: unreachableNodes}
+	ping.Kind, ping.Id, ping.Cell = callpb.Call_PING, id, uint32(pingCell)
 	err := stream.Send(ping)
 	if err == nil {
 		select {
-		case <-answered:
-			return nil
+		case failure := <-answered:
+			if failure == nil {
+				return nil
+			}
+			err = failure
 		case <-stream.Done():
 			err = stream.Err()
 		case <-ctx.Done():
@@ -45,25 +49,25 @@ func (c *Client) sendPing(ctx context.Context, node routing.Node, unreachableNod
 type pingTable struct {
 	mutex    sync.Mutex
 	lastID   uint64
-	answered map[uint64]chan struct{}
+	answered map[uint64]chan *cellindexv1.Error
 }
 
-func (t *pingTable) add() (id uint64, answered <-chan struct{}) {
+func (t *pingTable) add() (id uint64, answered <-chan *cellindexv1.Error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.answered == nil {
-		t.answered = make(map[uint64]chan struct{})
+		t.answered = make(map[uint64]chan *cellindexv1.Error)
 	}
 	t.lastID++
-	t.answered[t.lastID] = make(chan struct{})
+	t.answered[t.lastID] = make(chan *cellindexv1.Error, 1)
 	return t.lastID, t.answered[t.lastID]
 }
 
-func (t *pingTable) completePing(id uint64) {
+func (t *pingTable) completePing(id uint64, failure *cellindexv1.Error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if answered, found := t.answered[id]; found {
-		close(answered)
+		answered <- failure
 		delete(t.answered, id)
 	}
 }

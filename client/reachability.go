@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 const (
@@ -53,7 +54,8 @@ func (r *reachabilityCheck) runRound(ctx context.Context) {
 	failures := make([]error, len(targets))
 	var pings sync.WaitGroup
 	for i, node := range targets {
-		pings.Go(func() { failures[i] = r.client.sendPing(ctx, node, r.unreachableNodes) })
+		ping := &callpb.Call{UnreachableNodes: r.unreachableNodes}
+		pings.Go(func() { failures[i] = r.client.sendPing(ctx, node, ping) })
 	}
 	pings.Wait()
 

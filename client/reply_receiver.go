@@ -71,7 +71,7 @@ func (r replyReceiver) dispatchReplies(stream *transport.Stream, replies []callp
 	for len(replies) > 0 {
 		count := 1
 		if cell := CellID(replies[0].Cell); cell == pingCell {
-			r.client.pings.completePing(replies[0].Id)
+			r.client.pings.completePing(replies[0].Id, replies[0].Error.CloneVT())
 		} else {
 			for count < len(replies) && CellID(replies[count].Cell) == cell {
 				count++

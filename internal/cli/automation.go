@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -29,9 +30,16 @@ func newAutomationCommand(env *environment) *cobra.Command {
 		"Set the load and size above which the balancer moves buckets out of a cell", limits)
 	limitsCommand.Example += " --calls-per-second 50000"
 	limitsCommand.Flags().Uint64Var(&limits.MaxCellCallsPerSecond, "calls-per-second", 0,
-		"Limit of a cell's rate, besides the measured one (default: unchanged)")
+		"Limit of a cell's rate, besides the measured one; 0 removes it (default: unchanged)")
 	limitsCommand.Flags().Uint64Var(&limits.MaxCellRecordCount, "records", 0,
 		"Limit of a cell's stored records (default: unchanged)")
+	limitsCommand.RunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().Changed("records") && limits.MaxCellRecordCount == 0 {
+			return newUsageError("--records", "0", "a positive count")
+		}
+		limits.RemovesCallRateLimit = command.Flags().Changed("calls-per-second") && limits.MaxCellCallsPerSecond == 0
+		return updateAutomation(command.Context(), env, limits)
+	}
 	return newGroupCommand("automation", "Pause, resume and tune repairs, drains and balancing",
 		newUpdateCommand("pause", "Start no further step of any operation, repair or balancing",
 			&cellindexv1.Automation{Paused: new(true)}),
@@ -66,6 +74,9 @@ func updateAutomation(ctx context.Context, env *environment, request *cellindexv
 		automation, err := control.admin().UpdateAutomation(ctx, request)
 		if err != nil {
 			return err
+		}
+		if request.RemovesCallRateLimit && automation.MaxCellCallsPerSecond != 0 {
+			return errors.New("the control cell's leader runs an earlier release, which cannot remove the limit")
 		}
 		return printResult(env, automation, printLine(describeAutomation(automation)))
 	})

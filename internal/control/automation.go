@@ -29,6 +29,10 @@ func (c *Controller) UpdateAutomation(
 				"repair delay is %s, expected %s to %s", actual, minRepairDelay, maxRepairDelay)
 		}
 	}
+	if request.RemovesCallRateLimit && request.MaxCellCallsPerSecond > 0 {
+		return nil, grpcstatus.Errorf(codes.InvalidArgument,
+			"max_cell_calls_per_second is %d, expected 0 with removes_call_rate_limit", request.MaxCellCallsPerSecond)
+	}
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.Automation, error) {
 		err := l.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 			if request.AcceptExposure {
@@ -40,6 +44,9 @@ func (c *Controller) UpdateAutomation(
 			current.SplitsBuckets = cmp.Or(request.SplitsBuckets, current.SplitsBuckets)
 			current.RepairDelay = cmp.Or(request.RepairDelay, current.RepairDelay)
 			current.MaxCellCallsPerSecond = cmp.Or(request.MaxCellCallsPerSecond, current.MaxCellCallsPerSecond)
+			if request.RemovesCallRateLimit {
+				current.MaxCellCallsPerSecond = 0
+			}
 			current.MaxCellRecordCount = cmp.Or(request.MaxCellRecordCount, current.MaxCellRecordCount)
 		})
 		return describeAutomation(l.state), err

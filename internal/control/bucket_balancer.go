@@ -61,12 +61,12 @@ func (b *bucketBalancer) balanceBuckets(ctx context.Context) (err error) {
 	return err
 }
 
-// canStartMove counts a split or a merge as one move, however many it has.
+// canStartMove counts a split or a merge as one move, however many it has, and nothing that only waits.
 func (b *bucketBalancer) canStartMove() bool {
-	runningCount := b.mover.countRunningMoves() + len(b.state.PendingCells)
+	runningCount := b.countAdvancingMoves(b.state.Moves) + len(b.state.PendingCells)
 	for _, operation := range b.state.Operations {
-		if changesPartitions(operation) {
-			runningCount += 1 - len(b.listRunningMoves(operation))
+		if b.advancesPartitions(operation) {
+			runningCount += 1 - b.countAdvancingMoves(b.listRunningMoves(operation))
 		}
 	}
 	return runningCount < max(minMoveLimit, len(b.reports)/nodesPerMove) && b.mover.countFreeMoveSlots() > 0
@@ -130,7 +130,7 @@ func (b *bucketBalancer) reduceUsage(ctx context.Context, observed *status.CellV
 		Bucket:         move.Bucket.Name,
 		Destination:    move.Destination.String(),
 		BytesPerSecond: balancerBytesPerSecond,
-		Reason:         "balancer: " + move.Reason,
+		Reason:         balancerReasonPrefix + move.Reason,
 		RelievesLoad:   b.hasSaturatedLeader(source.ID),
 	})
 }

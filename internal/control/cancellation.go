@@ -19,8 +19,14 @@ func (c *Controller) CancelOperation(
 	ctx context.Context, request *cellindexv1.CancelOperationRequest,
 ) (*cellindexv1.Operation, error) {
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.Operation, error) {
-		if findOperation(l.state.Operations, request.Id) == nil {
+		operation := findOperation(l.state.Operations, request.Id)
+		if operation == nil {
 			return nil, grpcstatus.Errorf(codes.NotFound, "no running or recent operation has the ID %q", request.Id)
+		}
+		if changesPartitions(operation) {
+			if err := l.partitioner.settleOperation(ctx, operation); err != nil {
+				return nil, err
+			}
 		}
 		err := l.guard.commitRelease(ctx, func(state *peerpb.ControlState) {
 			cancelOperation(state, findOperation(state.Operations, request.Id))

@@ -175,6 +175,28 @@ func (m *mover) countRunningMoves() (moveCount int) {
 	return moveCount
 }
 
+// isMoveAdvancing is false for a move that waits for one of its own cells, and so holds no slot. A cause
+// that stops every announced move frees none, because all that began meanwhile would then run at once.
+func (r *region) isMoveAdvancing(move *cellindexv1.Move) bool {
+	if !isMoveRunning(move) {
+		return false
+	}
+	id, _ := routing.ParseCellID(move.Source)
+	source := r.findCell(id)
+	isWaiting := source == nil || !source.Status.Serving ||
+		(move.State != cellindexv1.Move_ANNOUNCING && move.WaitReason != "")
+	return !isWaiting || time.Since(move.StartTime.AsTime()) < stalledCopyTimeout
+}
+
+func (r *region) countAdvancingMoves(moves []*cellindexv1.Move) (moveCount int) {
+	for _, move := range moves {
+		if r.isMoveAdvancing(move) {
+			moveCount++
+		}
+	}
+	return moveCount
+}
+
 // countFreeMoveSlots returns how many more moves may start. Moves get what the
 // replacements leave, and never delay one.
 func (m *mover) countFreeMoveSlots() int {
@@ -182,5 +204,5 @@ func (m *mover) countFreeMoveSlots() int {
 		return 0
 	}
 	budget := m.newCopyBudget()
-	return budget.limit - budget.runningCount - m.countRunningMoves()
+	return budget.limit - budget.runningCount - m.countAdvancingMoves(m.state.Moves)
 }

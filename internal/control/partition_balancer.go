@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	grpcstatus "google.golang.org/grpc/status"
@@ -29,6 +31,9 @@ const (
 	mergePeriod = 30 * time.Minute
 	// maxOversizedBucketCount bounds a list that the routing map carries.
 	maxOversizedBucketCount = 16
+	// From waitingSplitAge, a split that waits is a problem.
+	waitingSplitAge      = 30 * time.Second
+	balancerReasonPrefix = "balancer: "
 )
 
 var (
@@ -126,7 +131,7 @@ func (b *partitionBalancer) splitOversizedBuckets(ctx context.Context) error {
 		return cmp.Compare(excesses[y].Bucket.Usage[balancer.Cores], excesses[x].Bucket.Usage[balancer.Cores])
 	})
 	failures := map[routing.Span]error{}
-	var oversized []*peerpb.OversizedBucket
+	oversized := b.listWaitingSplits()
 	for _, span := range spans {
 		excess, failure := excesses[span], b.splitFailures[span]
 		source := cells[b.routingMap.Lookup(span.Start()).Cell]
@@ -152,6 +157,21 @@ func (b *partitionBalancer) splitOversizedBuckets(ctx context.Context) error {
 	return b.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 		state.OversizedBuckets = oversized
 	})
+}
+
+// listWaitingSplits returns the buckets whose automatic split has not relieved their cell, and does not advance.
+func (b *partitionBalancer) listWaitingSplits() (oversized []*peerpb.OversizedBucket) {
+	for _, operation := range b.partitioner.listRunningOperations() {
+		excess, isAutomatic := strings.CutPrefix(operation.Reason, balancerReasonPrefix)
+		if isAutomatic && operation.Kind == cellindexv1.Operation_SPLIT_BUCKET && !b.advancesPartitions(operation) &&
+			time.Since(operation.StartTime.AsTime()) > waitingSplitAge && len(oversized) < maxOversizedBucketCount {
+			oversized = append(oversized, &peerpb.OversizedBucket{
+				Account: operation.Account, Bucket: operation.Bucket,
+				Explanation: fmt.Sprintf("%s, and %s waits; run 'cellindex operation list'", excess, operation.Id),
+			})
+		}
+	}
+	return oversized
 }
 
 func (b *partitionBalancer) startSplit(ctx context.Context, source balancer.CellLoad, excess balancer.Excess) error {
@@ -268,11 +288,12 @@ func newBalancerOperation(
 ) *cellindexv1.Operation {
 	return &cellindexv1.Operation{
 		Id: status.NewOperationID(kind), Kind: kind, State: cellindexv1.Operation_RUNNING, StartTime: timestamppb.Now(),
-		Account: bucket.Account, Bucket: bucket.Name, Boundary: bucket.Start.ObjectKey, Reason: "balancer: " + reason,
+		Account: bucket.Account, Bucket: bucket.Name, Boundary: bucket.Start.ObjectKey,
+		Reason: balancerReasonPrefix + reason,
 	}
 }
 
-// mergeColdPartitions starts at most one merge, and only while no other operation changes partitions.
+// mergeColdPartitions starts at most one merge, and only while no other split or merge advances.
 func (b *partitionBalancer) mergeColdPartitions(ctx context.Context) error {
 	var boundaries []routing.Position
 	var partitions map[routing.Position]balancer.Bucket
@@ -281,7 +302,7 @@ func (b *partitionBalancer) mergeColdPartitions(ctx context.Context) error {
 		boundaries = b.listColdBoundaries(partitions)
 	}
 	for _, boundary := range b.coldBoundaries.filterSustained(boundaries, mergePeriod) {
-		if !b.canStartMove() || slices.ContainsFunc(b.state.Operations, changesPartitions) {
+		if !b.canStartMove() || slices.ContainsFunc(b.state.Operations, b.advancesPartitions) {
 			break
 		}
 		lower, upper := b.findSides(boundary)

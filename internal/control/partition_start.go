@@ -55,7 +55,7 @@ func (p *partitioner) checkSplit(ctx context.Context, operation *cellindexv1.Ope
 	}
 	size := slices.MaxFunc(sizes, func(a, b *peerpb.SpanSize) int { return cmp.Compare(a.RecordCount, b.RecordCount) })
 	if size.BucketCount == 0 {
-		return newNoSuchBucketError(operation.Account, operation.Bucket)
+		return p.explainEmptyPartition(ctx, operation)
 	}
 	partition := candidates[slices.Index(sizes, size)]
 	if operation.Boundary == "" {
@@ -71,6 +71,20 @@ func (p *partitioner) checkSplit(ctx context.Context, operation *cellindexv1.Ope
 	}
 	_, err = p.mover.chooseDestination(operation.Destination, partition.Cell, size.DiskBytes/2)
 	return err
+}
+
+// explainEmptyPartition refuses a split whose partition has no record of the bucket. The routing map
+// can still have the upper partition of a merge, so only the first partition shows that the bucket is absent.
+func (p *partitioner) explainEmptyPartition(ctx context.Context, operation *cellindexv1.Operation) error {
+	sizes, err := p.measurePartitions(ctx, p.routingMap.FindPartition(p.getBoundary(operation).Key.Start()))
+	switch {
+	case err != nil:
+		return err
+	case sizes[0].BucketCount == 0:
+		return newNoSuchBucketError(operation.Account, operation.Bucket)
+	}
+	return cmp.Or(p.checkNoConflict(operation),
+		newRefusal("the partitions of the bucket have just changed: repeat the command", nil))
 }
 
 // findBoundary divides the data of partition. With atTail, it returns "" unless writes ascend at its end.
@@ -91,6 +105,10 @@ func (p *partitioner) checkMerge(ctx context.Context, operation *cellindexv1.Ope
 	}
 	lower, upper := p.findSides(p.getBoundary(operation))
 	if lower == upper {
+		// The routing map can lack the boundary that a running split has committed.
+		if err := p.checkNoConflict(operation); err != nil {
+			return err
+		}
 		return grpcstatus.Errorf(codes.NotFound, "bucket %q of account %q has no boundary %q",
 			operation.Bucket, operation.Account, operation.Boundary)
 	}

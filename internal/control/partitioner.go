@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	grpcstatus "google.golang.org/grpc/status"
 
@@ -30,6 +32,9 @@ type partitioner struct {
 // partitionStepCount counts the entries as one step, and the moves as another.
 const partitionStepCount = 2
 
+// partitionWaitPeriod spans the rounds between two failures of a step that takes longer than a round.
+const partitionWaitPeriod = 10 * time.Second
+
 func isSplitOrMerge(operation *cellindexv1.Operation) bool {
 	return operation.Kind == cellindexv1.Operation_SPLIT_BUCKET || operation.Kind == cellindexv1.Operation_MERGE_BUCKET
 }
@@ -52,11 +57,16 @@ func (r *region) findSides(boundary routing.Position) (lower, upper routing.Rout
 	return r.routingMap.LookupBefore(boundary), upper
 }
 
-// findRepartitionedCells returns the names of the cells that a running split or merge involves.
+// advancesPartitions is changesPartitions without the operations that only wait, which must delay no other work.
+func (r *region) advancesPartitions(operation *cellindexv1.Operation) bool {
+	return changesPartitions(operation) && time.Since(r.partitionWaitTimes[operation.Id]) >= partitionWaitPeriod
+}
+
+// findRepartitionedCells returns the names of the cells that an advancing split or merge involves.
 func (r *region) findRepartitionedCells() map[string]bool {
 	isInvolved := map[string]bool{}
 	for _, operation := range r.state.Operations {
-		if changesPartitions(operation) {
+		if r.advancesPartitions(operation) {
 			lower, upper := r.findSides(r.getBoundary(operation))
 			isInvolved[lower.Cell.String()], isInvolved[upper.Cell.String()] = true, true
 			isInvolved[operation.Destination], isInvolved[operation.Source] = true, true
@@ -71,6 +81,9 @@ func (r *region) findRepartitionedCells() map[string]bool {
 // advanceOperations takes the next step of each split and merge.
 func (p *partitioner) advanceOperations(ctx context.Context) error {
 	p.blockReasons = blockReasons{}
+	maps.DeleteFunc(p.partitionWaitTimes, func(_ string, at time.Time) bool {
+		return time.Since(at) > partitionWaitPeriod
+	})
 	running := p.listRunningOperations()
 	if len(running) == 0 || p.isPaused() {
 		return nil
@@ -146,6 +159,7 @@ func (p *partitioner) orderEntry(ctx context.Context, operation *cellindexv1.Ope
 	request := &peerpb.ChangeBoundaryRequest{
 		Cell: uint32(upper.Cell), RoutingKey: boundaries[0].Key[:],
 		IsMerge: isMerge, RelievesLoad: len(operation.Parts) > 0,
+		ExpectedDescriptor: p.expectedDescriptors[upper.Cell].CloneVT(),
 	}
 	// In descending order, each record is counted, and each garbage record transferred, at most once.
 	for _, boundary := range slices.Backward(boundaries) {
@@ -165,6 +179,8 @@ func (p *partitioner) orderEntry(ctx context.Context, operation *cellindexv1.Ope
 		},
 	)
 	switch {
+	case isOutdatedOrder(err):
+		return nil
 	case response.GetIsPermanent():
 		return permanentError{response.Failure}
 	case response.GetFailure() != "":
@@ -270,6 +286,10 @@ func (p *partitioner) recordProgress(ctx context.Context, operation *cellindexv1
 	failure, isPermanent := errors.AsType[permanentError](stepErr)
 	if stepErr != nil {
 		p.blockReasons[operation.Id] = []string{grpcstatus.Convert(stepErr).Message()}
+		p.partitionWaitTimes[operation.Id] = time.Now()
+	}
+	if slices.ContainsFunc(p.listRunningMoves(operation), p.isMoveAdvancing) {
+		delete(p.partitionWaitTimes, operation.Id)
 	}
 	return p.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 		updated := findOperation(state.Operations, operation.Id)

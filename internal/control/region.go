@@ -23,12 +23,17 @@ type region struct {
 	failures failureDetector
 	costs    capacity.Model
 	caller   *peer.Caller
+	// partitionWaitTimes has, by ID, when a split or merge without an advancing move last met an obstacle.
+	partitionWaitTimes map[string]time.Time
 	// backedUpMap is the last routing map that backup.MapBackup has stored during this leadership, or nil.
 	backedUpMap atomic.Pointer[routing.Map]
 }
 
 func newRegion(config Config, log replicatedLog) *region {
-	return &region{Config: config, store: store{log: log}, caller: peer.NewCaller(config.Pool)}
+	return &region{
+		Config: config, store: store{log: log}, caller: peer.NewCaller(config.Pool),
+		partitionWaitTimes: map[string]time.Time{},
+	}
 }
 
 // refreshObservation collects the reports, and only then confirms leadership. Whatever they

@@ -21,6 +21,11 @@ func WithExpectedDescriptor(ctx context.Context, expected *peerpb.DescriptorVers
 
 func checkExpectedDescriptor(ctx context.Context, actual *peerpb.CellDescriptor) error {
 	expected, _ := ctx.Value(expectedDescriptorKey{}).(*peerpb.DescriptorVersion)
+	return CheckDescriptor(actual, expected)
+}
+
+// CheckDescriptor returns ErrDescriptorChanged unless expected identifies actual or is nil.
+func CheckDescriptor(actual *peerpb.CellDescriptor, expected *peerpb.DescriptorVersion) error {
 	if expected == nil || (expected.Incarnation == actual.Incarnation && expected.Version == actual.Version) {
 		return nil
 	}

@@ -24,6 +24,8 @@ its member, so it counted the destination as available.
 | The release after a refused command | It names the descriptor that the grant returned before a new leadership check |
 | `BootstrapReplica` | See [stale-bootstrap](stale-bootstrap.md) |
 | `DeleteCell` | IDs are never reused, and the node checks its own map and the replica's contents |
+| The start of a split or merge | It names the descriptor, which a cancellation changes |
+| `ReconcileMove` | The source records a canceled move |
 | `PushRoutingMap` | Versions only rise |
 
 **Options.** A fence by the control cell's Raft term needs an order to every cell at each election, and misses the cells that

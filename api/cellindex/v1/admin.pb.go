@@ -1254,8 +1254,10 @@ type Automation struct {
 	AcceptExposure bool `protobuf:"varint,5,opt,name=accept_exposure,json=acceptExposure,proto3" json:"accept_exposure,omitempty"`
 	// The balancer splits a bucket that alone exceeds a limit, and merges small, cold partitions.
 	SplitsBuckets *bool `protobuf:"varint,6,opt,name=splits_buckets,json=splitsBuckets,proto3,oneof" json:"splits_buckets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a request, where a limit of 0 changes nothing: removes the limit of the rate.
+	RemovesCallRateLimit bool `protobuf:"varint,7,opt,name=removes_call_rate_limit,json=removesCallRateLimit,proto3" json:"removes_call_rate_limit,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Automation) Reset() {
@@ -1326,6 +1328,13 @@ func (x *Automation) GetAcceptExposure() bool {
 func (x *Automation) GetSplitsBuckets() bool {
 	if x != nil && x.SplitsBuckets != nil {
 		return *x.SplitsBuckets
+	}
+	return false
+}
+
+func (x *Automation) GetRemovesCallRateLimit() bool {
+	if x != nil {
+		return x.RemovesCallRateLimit
 	}
 	return false
 }
@@ -1950,7 +1959,7 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x16PlanMaintenanceRequest\"p\n" +
 	"\x0fMaintenancePlan\x120\n" +
 	"\x05waves\x18\x01 \x03(\v2\x1a.cellindex.v1.NodeSelectorR\x05waves\x12+\n" +
-	"\x11headroom_warnings\x18\x02 \x03(\tR\x10headroomWarnings\"\xc7\x02\n" +
+	"\x11headroom_warnings\x18\x02 \x03(\tR\x10headroomWarnings\"\xfe\x02\n" +
 	"\n" +
 	"Automation\x12\x1b\n" +
 	"\x06paused\x18\x01 \x01(\bH\x00R\x06paused\x88\x01\x01\x12<\n" +
@@ -1958,7 +1967,8 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x19max_cell_calls_per_second\x18\x03 \x01(\x04R\x15maxCellCallsPerSecond\x121\n" +
 	"\x15max_cell_record_count\x18\x04 \x01(\x04R\x12maxCellRecordCount\x12'\n" +
 	"\x0faccept_exposure\x18\x05 \x01(\bR\x0eacceptExposure\x12*\n" +
-	"\x0esplits_buckets\x18\x06 \x01(\bH\x01R\rsplitsBuckets\x88\x01\x01B\t\n" +
+	"\x0esplits_buckets\x18\x06 \x01(\bH\x01R\rsplitsBuckets\x88\x01\x01\x125\n" +
+	"\x17removes_call_rate_limit\x18\a \x01(\bR\x14removesCallRateLimitB\t\n" +
 	"\a_pausedB\x11\n" +
 	"\x0f_splits_buckets\"g\n" +
 	"\tRateLimit\x12\x18\n" +

@@ -438,6 +438,7 @@ func (m *Automation) CloneVT() *Automation {
 	r.MaxCellCallsPerSecond = m.MaxCellCallsPerSecond
 	r.MaxCellRecordCount = m.MaxCellRecordCount
 	r.AcceptExposure = m.AcceptExposure
+	r.RemovesCallRateLimit = m.RemovesCallRateLimit
 	if rhs := m.Paused; rhs != nil {
 		tmpVal := *rhs
 		r.Paused = &tmpVal
@@ -1265,6 +1266,9 @@ func (this *Automation) EqualVT(that *Automation) bool {
 		return false
 	}
 	if p, q := this.SplitsBuckets, that.SplitsBuckets; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.RemovesCallRateLimit != that.RemovesCallRateLimit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2624,6 +2628,16 @@ func (m *Automation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemovesCallRateLimit {
+		i--
+		if m.RemovesCallRateLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.SplitsBuckets != nil {
 		i--
 		if *m.SplitsBuckets {
@@ -3552,6 +3566,9 @@ func (m *Automation) SizeVT() (n int) {
 		n += 2
 	}
 	if m.SplitsBuckets != nil {
+		n += 2
+	}
+	if m.RemovesCallRateLimit {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6811,6 +6828,26 @@ func (m *Automation) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.SplitsBuckets = &b
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovesCallRateLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemovesCallRateLimit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1260,9 +1260,11 @@ type ChangeBoundaryRequest struct {
 	Boundaries []string `protobuf:"bytes,3,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
 	IsMerge    bool     `protobuf:"varint,4,opt,name=is_merge,json=isMerge,proto3" json:"is_merge,omitempty"`
 	// As in cellindex.v1.Move.
-	RelievesLoad  bool `protobuf:"varint,5,opt,name=relieves_load,json=relievesLoad,proto3" json:"relieves_load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelievesLoad bool `protobuf:"varint,5,opt,name=relieves_load,json=relievesLoad,proto3" json:"relieves_load,omitempty"`
+	// If present, the change starts only while the cell has this descriptor. The call else fails with OUT_OF_RANGE.
+	ExpectedDescriptor *DescriptorVersion `protobuf:"bytes,6,opt,name=expected_descriptor,json=expectedDescriptor,proto3" json:"expected_descriptor,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChangeBoundaryRequest) Reset() {
@@ -1330,6 +1332,109 @@ func (x *ChangeBoundaryRequest) GetRelievesLoad() bool {
 	return false
 }
 
+func (x *ChangeBoundaryRequest) GetExpectedDescriptor() *DescriptorVersion {
+	if x != nil {
+		return x.ExpectedDescriptor
+	}
+	return nil
+}
+
+type StopBoundaryChangeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	RoutingKey    []byte                 `protobuf:"bytes,2,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
+	Boundaries    []string               `protobuf:"bytes,3,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopBoundaryChangeRequest) Reset() {
+	*x = StopBoundaryChangeRequest{}
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopBoundaryChangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopBoundaryChangeRequest) ProtoMessage() {}
+
+func (x *StopBoundaryChangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopBoundaryChangeRequest.ProtoReflect.Descriptor instead.
+func (*StopBoundaryChangeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *StopBoundaryChangeRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *StopBoundaryChangeRequest) GetRoutingKey() []byte {
+	if x != nil {
+		return x.RoutingKey
+	}
+	return nil
+}
+
+func (x *StopBoundaryChangeRequest) GetBoundaries() []string {
+	if x != nil {
+		return x.Boundaries
+	}
+	return nil
+}
+
+type StopBoundaryChangeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopBoundaryChangeResponse) Reset() {
+	*x = StopBoundaryChangeResponse{}
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopBoundaryChangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopBoundaryChangeResponse) ProtoMessage() {}
+
+func (x *StopBoundaryChangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopBoundaryChangeResponse.ProtoReflect.Descriptor instead.
+func (*StopBoundaryChangeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{21}
+}
+
 // ChangeBoundaryResponse is empty while the change runs, and once it is committed.
 type ChangeBoundaryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1343,7 +1448,7 @@ type ChangeBoundaryResponse struct {
 
 func (x *ChangeBoundaryResponse) Reset() {
 	*x = ChangeBoundaryResponse{}
-	mi := &file_internal_base_peerpb_move_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1460,7 @@ func (x *ChangeBoundaryResponse) String() string {
 func (*ChangeBoundaryResponse) ProtoMessage() {}
 
 func (x *ChangeBoundaryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_move_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1473,7 @@ func (x *ChangeBoundaryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBoundaryResponse.ProtoReflect.Descriptor instead.
 func (*ChangeBoundaryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeBoundaryResponse) GetFailure() string {
@@ -1400,7 +1505,7 @@ type ExchangeBucketStateRequest struct {
 
 func (x *ExchangeBucketStateRequest) Reset() {
 	*x = ExchangeBucketStateRequest{}
-	mi := &file_internal_base_peerpb_move_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1517,7 @@ func (x *ExchangeBucketStateRequest) String() string {
 func (*ExchangeBucketStateRequest) ProtoMessage() {}
 
 func (x *ExchangeBucketStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_move_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1530,7 @@ func (x *ExchangeBucketStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeBucketStateRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeBucketStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExchangeBucketStateRequest) GetCell() uint32 {
@@ -1467,7 +1572,7 @@ var File_internal_base_peerpb_move_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/move.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a*internal/base/peerpb/partition_state.proto\"\xa7\x01\n" +
+	"\x1finternal/base/peerpb/move.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\x1finternal/base/peerpb/node.proto\x1a*internal/base/peerpb/partition_state.proto\"\xa7\x01\n" +
 	"\bSpanSize\x12!\n" +
 	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x03R\vrecordCount\x12\x1d\n" +
@@ -1549,7 +1654,7 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\x12DivideLoadResponse\x12(\n" +
 	"\x05parts\x18\x01 \x03(\v2\x12.cellindex.v1.SpanR\x05parts\"2\n" +
 	"\x14FindBoundaryResponse\x12\x1a\n" +
-	"\bboundary\x18\x01 \x01(\tR\bboundary\"\xac\x01\n" +
+	"\bboundary\x18\x01 \x01(\tR\bboundary\"\x83\x02\n" +
 	"\x15ChangeBoundaryRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
 	"\vrouting_key\x18\x02 \x01(\fR\n" +
@@ -1558,7 +1663,16 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"boundaries\x18\x03 \x03(\tR\n" +
 	"boundaries\x12\x19\n" +
 	"\bis_merge\x18\x04 \x01(\bR\aisMerge\x12#\n" +
-	"\rrelieves_load\x18\x05 \x01(\bR\frelievesLoad\"U\n" +
+	"\rrelieves_load\x18\x05 \x01(\bR\frelievesLoad\x12U\n" +
+	"\x13expected_descriptor\x18\x06 \x01(\v2$.cellindex.peer.v1.DescriptorVersionR\x12expectedDescriptor\"p\n" +
+	"\x19StopBoundaryChangeRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
+	"\vrouting_key\x18\x02 \x01(\fR\n" +
+	"routingKey\x12\x1e\n" +
+	"\n" +
+	"boundaries\x18\x03 \x03(\tR\n" +
+	"boundaries\"\x1c\n" +
+	"\x1aStopBoundaryChangeResponse\"U\n" +
 	"\x16ChangeBoundaryResponse\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\x12!\n" +
 	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\"\xcb\x01\n" +
@@ -1569,7 +1683,8 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\n" +
 	"object_key\x18\x03 \x01(\tR\tobjectKey\x124\n" +
 	"\x05state\x18\x04 \x01(\v2\x1e.cellindex.peer.v1.BucketStateR\x05state\x12#\n" +
-	"\rhandoff_proof\x18\x05 \x01(\fR\fhandoffProof2\x96\t\n" +
+	"\rhandoff_proof\x18\x05 \x01(\fR\fhandoffProof2\x89\n" +
+	"\n" +
 	"\x0fTransferService\x12C\n" +
 	"\vMeasureSpan\x12\x17.cellindex.peer.v1.Move\x1a\x1b.cellindex.peer.v1.SpanSize\x12[\n" +
 	"\rReconcileMove\x12'.cellindex.peer.v1.ReconcileMoveRequest\x1a!.cellindex.peer.v1.TransferStatus\x12F\n" +
@@ -1586,7 +1701,8 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\fFindBoundary\x12&.cellindex.peer.v1.FindBoundaryRequest\x1a'.cellindex.peer.v1.FindBoundaryResponse\x12Y\n" +
 	"\n" +
 	"DivideLoad\x12$.cellindex.peer.v1.DivideLoadRequest\x1a%.cellindex.peer.v1.DivideLoadResponse\x12e\n" +
-	"\x0eChangeBoundary\x12(.cellindex.peer.v1.ChangeBoundaryRequest\x1a).cellindex.peer.v1.ChangeBoundaryResponse\x12j\n" +
+	"\x0eChangeBoundary\x12(.cellindex.peer.v1.ChangeBoundaryRequest\x1a).cellindex.peer.v1.ChangeBoundaryResponse\x12q\n" +
+	"\x12StopBoundaryChange\x12,.cellindex.peer.v1.StopBoundaryChangeRequest\x1a-.cellindex.peer.v1.StopBoundaryChangeResponse\x12j\n" +
 	"\x13ExchangeBucketState\x12-.cellindex.peer.v1.ExchangeBucketStateRequest\x1a$.cellindex.peer.v1.BucketStateResultB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
@@ -1602,7 +1718,7 @@ func file_internal_base_peerpb_move_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_move_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_peerpb_move_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_base_peerpb_move_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_base_peerpb_move_proto_goTypes = []any{
 	(TransferStatus_State)(0),          // 0: cellindex.peer.v1.TransferStatus.State
 	(*SpanSize)(nil),                   // 1: cellindex.peer.v1.SpanSize
@@ -1625,73 +1741,79 @@ var file_internal_base_peerpb_move_proto_goTypes = []any{
 	(*DivideLoadResponse)(nil),         // 18: cellindex.peer.v1.DivideLoadResponse
 	(*FindBoundaryResponse)(nil),       // 19: cellindex.peer.v1.FindBoundaryResponse
 	(*ChangeBoundaryRequest)(nil),      // 20: cellindex.peer.v1.ChangeBoundaryRequest
-	(*ChangeBoundaryResponse)(nil),     // 21: cellindex.peer.v1.ChangeBoundaryResponse
-	(*ExchangeBucketStateRequest)(nil), // 22: cellindex.peer.v1.ExchangeBucketStateRequest
-	(*Move)(nil),                       // 23: cellindex.peer.v1.Move
-	(OutgoingMove_Phase)(0),            // 24: cellindex.peer.v1.OutgoingMove.Phase
-	(*MoveProgress)(nil),               // 25: cellindex.peer.v1.MoveProgress
-	(*SpanRecord)(nil),                 // 26: cellindex.peer.v1.SpanRecord
-	(*v1.RetentionSettings)(nil),       // 27: cellindex.v1.RetentionSettings
-	(*Dispute)(nil),                    // 28: cellindex.peer.v1.Dispute
-	(*v1.Route)(nil),                   // 29: cellindex.v1.Route
-	(*v1.Span)(nil),                    // 30: cellindex.v1.Span
-	(*BucketState)(nil),                // 31: cellindex.peer.v1.BucketState
-	(*Ownership)(nil),                  // 32: cellindex.peer.v1.Ownership
-	(*BucketStateResult)(nil),          // 33: cellindex.peer.v1.BucketStateResult
+	(*StopBoundaryChangeRequest)(nil),  // 21: cellindex.peer.v1.StopBoundaryChangeRequest
+	(*StopBoundaryChangeResponse)(nil), // 22: cellindex.peer.v1.StopBoundaryChangeResponse
+	(*ChangeBoundaryResponse)(nil),     // 23: cellindex.peer.v1.ChangeBoundaryResponse
+	(*ExchangeBucketStateRequest)(nil), // 24: cellindex.peer.v1.ExchangeBucketStateRequest
+	(*Move)(nil),                       // 25: cellindex.peer.v1.Move
+	(OutgoingMove_Phase)(0),            // 26: cellindex.peer.v1.OutgoingMove.Phase
+	(*MoveProgress)(nil),               // 27: cellindex.peer.v1.MoveProgress
+	(*SpanRecord)(nil),                 // 28: cellindex.peer.v1.SpanRecord
+	(*v1.RetentionSettings)(nil),       // 29: cellindex.v1.RetentionSettings
+	(*Dispute)(nil),                    // 30: cellindex.peer.v1.Dispute
+	(*v1.Route)(nil),                   // 31: cellindex.v1.Route
+	(*v1.Span)(nil),                    // 32: cellindex.v1.Span
+	(*DescriptorVersion)(nil),          // 33: cellindex.peer.v1.DescriptorVersion
+	(*BucketState)(nil),                // 34: cellindex.peer.v1.BucketState
+	(*Ownership)(nil),                  // 35: cellindex.peer.v1.Ownership
+	(*BucketStateResult)(nil),          // 36: cellindex.peer.v1.BucketStateResult
 }
 var file_internal_base_peerpb_move_proto_depIdxs = []int32{
-	23, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	25, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
 	0,  // 1: cellindex.peer.v1.TransferStatus.state:type_name -> cellindex.peer.v1.TransferStatus.State
-	24, // 2: cellindex.peer.v1.TransferStatus.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	23, // 3: cellindex.peer.v1.TransferRequest.move:type_name -> cellindex.peer.v1.Move
+	26, // 2: cellindex.peer.v1.TransferStatus.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
+	25, // 3: cellindex.peer.v1.TransferRequest.move:type_name -> cellindex.peer.v1.Move
 	5,  // 4: cellindex.peer.v1.TransferRequest.batch:type_name -> cellindex.peer.v1.TransferBatch
 	6,  // 5: cellindex.peer.v1.TransferRequest.digest:type_name -> cellindex.peer.v1.TransferDigestRequest
-	25, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
-	25, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
-	26, // 8: cellindex.peer.v1.TransferBatch.source_records:type_name -> cellindex.peer.v1.SpanRecord
-	27, // 9: cellindex.peer.v1.TransferBatch.retention:type_name -> cellindex.v1.RetentionSettings
-	25, // 10: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
-	25, // 11: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
-	23, // 12: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
-	23, // 13: cellindex.peer.v1.RevokeMoveRequest.move:type_name -> cellindex.peer.v1.Move
-	28, // 14: cellindex.peer.v1.RevokeMoveRequest.disputes:type_name -> cellindex.peer.v1.Dispute
-	29, // 15: cellindex.peer.v1.Assignment.route:type_name -> cellindex.v1.Route
-	29, // 16: cellindex.peer.v1.Assignment.expected_claims:type_name -> cellindex.v1.Route
-	30, // 17: cellindex.peer.v1.FindBoundaryRequest.partition:type_name -> cellindex.v1.Span
-	30, // 18: cellindex.peer.v1.DivideLoadRequest.partition:type_name -> cellindex.v1.Span
-	30, // 19: cellindex.peer.v1.DivideLoadResponse.parts:type_name -> cellindex.v1.Span
-	31, // 20: cellindex.peer.v1.ExchangeBucketStateRequest.state:type_name -> cellindex.peer.v1.BucketState
-	23, // 21: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
-	2,  // 22: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
-	23, // 23: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
-	4,  // 24: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
-	8,  // 25: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
-	23, // 26: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
-	11, // 27: cellindex.peer.v1.TransferService.GetOwnership:input_type -> cellindex.peer.v1.GetOwnershipRequest
-	12, // 28: cellindex.peer.v1.TransferService.RevokeMove:input_type -> cellindex.peer.v1.RevokeMoveRequest
-	14, // 29: cellindex.peer.v1.TransferService.AssignSpan:input_type -> cellindex.peer.v1.Assignment
-	16, // 30: cellindex.peer.v1.TransferService.FindBoundary:input_type -> cellindex.peer.v1.FindBoundaryRequest
-	17, // 31: cellindex.peer.v1.TransferService.DivideLoad:input_type -> cellindex.peer.v1.DivideLoadRequest
-	20, // 32: cellindex.peer.v1.TransferService.ChangeBoundary:input_type -> cellindex.peer.v1.ChangeBoundaryRequest
-	22, // 33: cellindex.peer.v1.TransferService.ExchangeBucketState:input_type -> cellindex.peer.v1.ExchangeBucketStateRequest
-	1,  // 34: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
-	3,  // 35: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
-	25, // 36: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
-	7,  // 37: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
-	9,  // 38: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
-	10, // 39: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
-	32, // 40: cellindex.peer.v1.TransferService.GetOwnership:output_type -> cellindex.peer.v1.Ownership
-	13, // 41: cellindex.peer.v1.TransferService.RevokeMove:output_type -> cellindex.peer.v1.RevokeMoveResponse
-	15, // 42: cellindex.peer.v1.TransferService.AssignSpan:output_type -> cellindex.peer.v1.AssignSpanResponse
-	19, // 43: cellindex.peer.v1.TransferService.FindBoundary:output_type -> cellindex.peer.v1.FindBoundaryResponse
-	18, // 44: cellindex.peer.v1.TransferService.DivideLoad:output_type -> cellindex.peer.v1.DivideLoadResponse
-	21, // 45: cellindex.peer.v1.TransferService.ChangeBoundary:output_type -> cellindex.peer.v1.ChangeBoundaryResponse
-	33, // 46: cellindex.peer.v1.TransferService.ExchangeBucketState:output_type -> cellindex.peer.v1.BucketStateResult
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	27, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
+	27, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
+	28, // 8: cellindex.peer.v1.TransferBatch.source_records:type_name -> cellindex.peer.v1.SpanRecord
+	29, // 9: cellindex.peer.v1.TransferBatch.retention:type_name -> cellindex.v1.RetentionSettings
+	27, // 10: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
+	27, // 11: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
+	25, // 12: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	25, // 13: cellindex.peer.v1.RevokeMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	30, // 14: cellindex.peer.v1.RevokeMoveRequest.disputes:type_name -> cellindex.peer.v1.Dispute
+	31, // 15: cellindex.peer.v1.Assignment.route:type_name -> cellindex.v1.Route
+	31, // 16: cellindex.peer.v1.Assignment.expected_claims:type_name -> cellindex.v1.Route
+	32, // 17: cellindex.peer.v1.FindBoundaryRequest.partition:type_name -> cellindex.v1.Span
+	32, // 18: cellindex.peer.v1.DivideLoadRequest.partition:type_name -> cellindex.v1.Span
+	32, // 19: cellindex.peer.v1.DivideLoadResponse.parts:type_name -> cellindex.v1.Span
+	33, // 20: cellindex.peer.v1.ChangeBoundaryRequest.expected_descriptor:type_name -> cellindex.peer.v1.DescriptorVersion
+	34, // 21: cellindex.peer.v1.ExchangeBucketStateRequest.state:type_name -> cellindex.peer.v1.BucketState
+	25, // 22: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
+	2,  // 23: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
+	25, // 24: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
+	4,  // 25: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
+	8,  // 26: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
+	25, // 27: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
+	11, // 28: cellindex.peer.v1.TransferService.GetOwnership:input_type -> cellindex.peer.v1.GetOwnershipRequest
+	12, // 29: cellindex.peer.v1.TransferService.RevokeMove:input_type -> cellindex.peer.v1.RevokeMoveRequest
+	14, // 30: cellindex.peer.v1.TransferService.AssignSpan:input_type -> cellindex.peer.v1.Assignment
+	16, // 31: cellindex.peer.v1.TransferService.FindBoundary:input_type -> cellindex.peer.v1.FindBoundaryRequest
+	17, // 32: cellindex.peer.v1.TransferService.DivideLoad:input_type -> cellindex.peer.v1.DivideLoadRequest
+	20, // 33: cellindex.peer.v1.TransferService.ChangeBoundary:input_type -> cellindex.peer.v1.ChangeBoundaryRequest
+	21, // 34: cellindex.peer.v1.TransferService.StopBoundaryChange:input_type -> cellindex.peer.v1.StopBoundaryChangeRequest
+	24, // 35: cellindex.peer.v1.TransferService.ExchangeBucketState:input_type -> cellindex.peer.v1.ExchangeBucketStateRequest
+	1,  // 36: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
+	3,  // 37: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
+	27, // 38: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
+	7,  // 39: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
+	9,  // 40: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
+	10, // 41: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
+	35, // 42: cellindex.peer.v1.TransferService.GetOwnership:output_type -> cellindex.peer.v1.Ownership
+	13, // 43: cellindex.peer.v1.TransferService.RevokeMove:output_type -> cellindex.peer.v1.RevokeMoveResponse
+	15, // 44: cellindex.peer.v1.TransferService.AssignSpan:output_type -> cellindex.peer.v1.AssignSpanResponse
+	19, // 45: cellindex.peer.v1.TransferService.FindBoundary:output_type -> cellindex.peer.v1.FindBoundaryResponse
+	18, // 46: cellindex.peer.v1.TransferService.DivideLoad:output_type -> cellindex.peer.v1.DivideLoadResponse
+	23, // 47: cellindex.peer.v1.TransferService.ChangeBoundary:output_type -> cellindex.peer.v1.ChangeBoundaryResponse
+	22, // 48: cellindex.peer.v1.TransferService.StopBoundaryChange:output_type -> cellindex.peer.v1.StopBoundaryChangeResponse
+	36, // 49: cellindex.peer.v1.TransferService.ExchangeBucketState:output_type -> cellindex.peer.v1.BucketStateResult
+	36, // [36:50] is the sub-list for method output_type
+	22, // [22:36] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_move_proto_init() }
@@ -1700,6 +1822,7 @@ func file_internal_base_peerpb_move_proto_init() {
 		return
 	}
 	file_internal_base_peerpb_cell_proto_init()
+	file_internal_base_peerpb_node_proto_init()
 	file_internal_base_peerpb_partition_state_proto_init()
 	file_internal_base_peerpb_move_proto_msgTypes[3].OneofWrappers = []any{
 		(*TransferRequest_Batch)(nil),
@@ -1715,7 +1838,7 @@ func file_internal_base_peerpb_move_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_move_proto_rawDesc), len(file_internal_base_peerpb_move_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,7 @@ const (
 	TransferService_FindBoundary_FullMethodName        = "/cellindex.peer.v1.TransferService/FindBoundary"
 	TransferService_DivideLoad_FullMethodName          = "/cellindex.peer.v1.TransferService/DivideLoad"
 	TransferService_ChangeBoundary_FullMethodName      = "/cellindex.peer.v1.TransferService/ChangeBoundary"
+	TransferService_StopBoundaryChange_FullMethodName  = "/cellindex.peer.v1.TransferService/StopBoundaryChange"
 	TransferService_ExchangeBucketState_FullMethodName = "/cellindex.peer.v1.TransferService/ExchangeBucketState"
 )
 
@@ -68,6 +69,9 @@ type TransferServiceClient interface {
 	// Control cell to the owner of a position: starts a split or a merge there, or returns its status. It is
 	// abandoned unless the calls continue.
 	ChangeBoundary(ctx context.Context, in *ChangeBoundaryRequest, opts ...grpc.CallOption) (*ChangeBoundaryResponse, error)
+	// Control cell to the same owner: returns once each split or merge that it runs at one of the
+	// boundaries has been applied or can no longer commit.
+	StopBoundaryChange(ctx context.Context, in *StopBoundaryChangeRequest, opts ...grpc.CallOption) (*StopBoundaryChangeResponse, error)
 	// One partition of a bucket to the owner of another.
 	ExchangeBucketState(ctx context.Context, in *ExchangeBucketStateRequest, opts ...grpc.CallOption) (*BucketStateResult, error)
 }
@@ -203,6 +207,16 @@ func (c *transferServiceClient) ChangeBoundary(ctx context.Context, in *ChangeBo
 	return out, nil
 }
 
+func (c *transferServiceClient) StopBoundaryChange(ctx context.Context, in *StopBoundaryChangeRequest, opts ...grpc.CallOption) (*StopBoundaryChangeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StopBoundaryChangeResponse)
+	err := c.cc.Invoke(ctx, TransferService_StopBoundaryChange_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *transferServiceClient) ExchangeBucketState(ctx context.Context, in *ExchangeBucketStateRequest, opts ...grpc.CallOption) (*BucketStateResult, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BucketStateResult)
@@ -247,6 +261,9 @@ type TransferServiceServer interface {
 	// Control cell to the owner of a position: starts a split or a merge there, or returns its status. It is
 	// abandoned unless the calls continue.
 	ChangeBoundary(context.Context, *ChangeBoundaryRequest) (*ChangeBoundaryResponse, error)
+	// Control cell to the same owner: returns once each split or merge that it runs at one of the
+	// boundaries has been applied or can no longer commit.
+	StopBoundaryChange(context.Context, *StopBoundaryChangeRequest) (*StopBoundaryChangeResponse, error)
 	// One partition of a bucket to the owner of another.
 	ExchangeBucketState(context.Context, *ExchangeBucketStateRequest) (*BucketStateResult, error)
 	mustEmbedUnimplementedTransferServiceServer()
@@ -294,6 +311,9 @@ func (UnimplementedTransferServiceServer) DivideLoad(context.Context, *DivideLoa
 }
 func (UnimplementedTransferServiceServer) ChangeBoundary(context.Context, *ChangeBoundaryRequest) (*ChangeBoundaryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeBoundary not implemented")
+}
+func (UnimplementedTransferServiceServer) StopBoundaryChange(context.Context, *StopBoundaryChangeRequest) (*StopBoundaryChangeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StopBoundaryChange not implemented")
 }
 func (UnimplementedTransferServiceServer) ExchangeBucketState(context.Context, *ExchangeBucketStateRequest) (*BucketStateResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeBucketState not implemented")
@@ -524,6 +544,24 @@ func _TransferService_ChangeBoundary_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TransferService_StopBoundaryChange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StopBoundaryChangeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TransferServiceServer).StopBoundaryChange(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TransferService_StopBoundaryChange_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TransferServiceServer).StopBoundaryChange(ctx, req.(*StopBoundaryChangeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _TransferService_ExchangeBucketState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ExchangeBucketStateRequest)
 	if err := dec(in); err != nil {
@@ -592,6 +630,10 @@ var TransferService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeBoundary",
 			Handler:    _TransferService_ChangeBoundary_Handler,
+		},
+		{
+			MethodName: "StopBoundaryChange",
+			Handler:    _TransferService_StopBoundaryChange_Handler,
 		},
 		{
 			MethodName: "ExchangeBucketState",

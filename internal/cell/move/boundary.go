@@ -1,23 +1,28 @@
 package move
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
+	"github.com/vokara/cellindex/internal/replica"
 )
 
 const (
 	// maxBoundaryWait is how long a call of the control cell, which delays its round, waits for a split or a merge.
 	maxBoundaryWait = 100 * time.Millisecond
-	// boundaryOrderTimeout ends the preparation of a split whose operation was canceled.
+	// boundaryOrderTimeout ends the preparation of a split that the control cell no longer asks for.
 	boundaryOrderTimeout = time.Minute
 )
 
@@ -30,6 +35,7 @@ type boundaryOrder struct {
 // boundaryTask is one attempt of a boundaryOrder.
 type boundaryTask struct {
 	expiry *time.Timer
+	cancel context.CancelFunc
 	// err is set before done is closed.
 	err  error
 	done chan struct{}
@@ -90,7 +96,10 @@ func (s *Service) ChangeBoundary(
 	}
 	order := boundaryOrder{positions[len(positions)-1], request.IsMerge}
 	handler := func(_ context.Context, t *term) (*peerpb.ChangeBoundaryResponse, error) {
-		task := t.startBoundaryTask(order, positions, scheduling.GetMoveClass(request.RelievesLoad))
+		task, err := t.startBoundaryTask(order, positions, request)
+		if err != nil {
+			return nil, status.Error(codes.OutOfRange, err.Error())
+		}
 		response := &peerpb.ChangeBoundaryResponse{}
 		select {
 		case <-time.After(maxBoundaryWait):
@@ -108,6 +117,32 @@ func (s *Service) ChangeBoundary(
 	return handleAsLeader(ctx, s, request.Cell, handler)
 }
 
+// StopBoundaryChange implements peerpb.TransferServiceServer.
+func (s *Service) StopBoundaryChange(
+	ctx context.Context, request *peerpb.StopBoundaryChangeRequest,
+) (*peerpb.StopBoundaryChangeResponse, error) {
+	handler := func(ctx context.Context, t *term) (*peerpb.StopBoundaryChangeResponse, error) {
+		t.mutex.Lock()
+		tasks := maps.Clone(t.boundaryTasks)
+		t.mutex.Unlock()
+		for order, task := range tasks {
+			position := order.lastPosition
+			isOfBucket := bytes.Equal(position.Key[:], request.RoutingKey)
+			if !isOfBucket || !slices.Contains(request.Boundaries, position.ObjectKey) {
+				continue
+			}
+			task.cancel()
+			if err := concurrent.WaitForClose(ctx, task.done); err != nil {
+				return nil, err
+			}
+			t.removeBoundaryTask(order, task)
+		}
+		// A canceled task can have proposed an entry, which this one follows.
+		return &peerpb.StopBoundaryChangeResponse{}, t.leader.LogTime(ctx)
+	}
+	return handleAsLeader(ctx, s, request.Cell, handler)
+}
+
 func parsePosition(routingKey []byte, objectKey string) (routing.Position, error) {
 	key, err := routing.ParseKey(routingKey)
 	if err := errors.Join(err, routing.CheckBoundary(objectKey)); err != nil {
@@ -118,16 +153,21 @@ func parsePosition(routingKey []byte, objectKey string) (routing.Position, error
 
 // startBoundaryTask returns the task of order, and postpones its expiry.
 func (t *term) startBoundaryTask(
-	order boundaryOrder, positions []routing.Position, class scheduling.WorkClass,
-) *boundaryTask {
+	order boundaryOrder, positions []routing.Position, request *peerpb.ChangeBoundaryRequest,
+) (*boundaryTask, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if task := t.boundaryTasks[order]; task != nil {
 		task.expiry.Reset(boundaryOrderTimeout)
-		return task
+		return task, nil
 	}
+	// The descriptor changes before StopBoundaryChange takes the mutex, so no delayed order starts a task after it.
+	if err := replica.CheckDescriptor(t.leader.Replica().Descriptor(), request.ExpectedDescriptor); err != nil {
+		return nil, err
+	}
+	class := scheduling.GetMoveClass(request.RelievesLoad)
 	ctx, cancel := context.WithCancel(t.ctx)
-	task := &boundaryTask{done: make(chan struct{})}
+	task := &boundaryTask{cancel: cancel, done: make(chan struct{})}
 	task.expiry = time.AfterFunc(boundaryOrderTimeout, func() {
 		cancel()
 		t.removeBoundaryTask(order, task)
@@ -144,7 +184,7 @@ func (t *term) startBoundaryTask(
 			}
 		}
 	})
-	return task
+	return task, nil
 }
 
 func (t *term) removeBoundaryTask(order boundaryOrder, task *boundaryTask) {

@@ -22,8 +22,8 @@ const (
 	maxGarbageHoldDuration = 30 * time.Second
 )
 
-// findBackupProblems reports the most serious problem of each cell's backup, each stopped restore, and
-// held garbage.
+// findBackupProblems reports the problems of each cell's backup, each stopped restore, and held garbage.
+// No problem replaces another that still holds, because that would end its alert.
 func findBackupProblems(regionID string, cells []*CellView, reports Reports) (problems []*cellindexv1.Problem) {
 	addProblem := func(code, subject, message string) {
 		problems = append(problems, newProblem(degraded, code, subject, message))
@@ -34,17 +34,20 @@ func findBackupProblems(regionID string, cells []*CellView, reports Reports) (pr
 			addProblem("restore_unfinished", name, DescribeStoppedRestore(regionID, restore))
 		}
 		maxLag := max(maxBackupLag, 3*cell.Leader.GetCell().GetRetention().GetUploadInterval().AsDuration())
-		switch lag := backup.GetLag().AsDuration(); {
-		case backup.GetDiverged():
+		if backup.GetDiverged() {
 			addProblem("backup_diverged", name,
 				"its backup belongs to another copy of the cell; run 'cellindex backup status'")
-		case lag > maxLag:
+			continue
+		}
+		if backup.GetProblemDuration().AsDuration() > maxBackupFailureDuration {
+			addProblem("backup_failing", name, "its backup fails: "+backup.Problem)
+		}
+		if backup.GetDamage() != "" {
+			addProblem("backup_damaged", name, "a part of the restore window is lost; run 'cellindex backup status'")
+		}
+		if lag := backup.GetLag().AsDuration(); lag > maxLag {
 			addProblem("backup_lagging", name,
 				fmt.Sprintf("its backup is %v behind; run 'cellindex backup status'", lag.Round(time.Second)))
-		case backup.GetProblemDuration().AsDuration() > maxBackupFailureDuration:
-			addProblem("backup_failing", name, "its backup fails: "+backup.Problem)
-		case backup.GetDamage() != "":
-			addProblem("backup_damaged", name, "a part of the restore window is lost; run 'cellindex backup status'")
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(reports)) {

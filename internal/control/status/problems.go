@@ -88,45 +88,38 @@ func findBucketProblems(state *peerpb.ControlState) (problems []*cellindexv1.Pro
 	return problems
 }
 
+// findCellProblems reports every problem of a serving cell, because one that replaced another would end its alert.
 func findCellProblems(cells []*CellView) (problems []*cellindexv1.Problem) {
 	for _, cell := range cells {
-		switch {
-		case !cell.Status.Serving && cell.ID == routing.ControlCell:
-			message := "repairs, drains and moves wait, and calls are unaffected: " + describeVoters(cell)
-			problems = append(problems, newProblem(degraded, "control_unavailable", cell.Status.Id, message))
-		case !cell.Status.Serving:
-			problems = append(problems, newProblem(
-				unavailable,
-				"cell_unavailable",
-				cell.Status.Id,
-				"no leader has a majority: "+describeVoters(cell),
-			))
-		case len(cell.Leader.GetCell().GetDisputes()) > 0:
-			problems = append(problems, newProblem(
-				unavailable,
-				"span_disputed",
-				cell.Status.Id,
-				describeDisputes(cell.Leader.Cell.Disputes),
-			))
-		case cell.Status.RefusesWrites:
-			message := "refuses writes that add data, because its majority depends on a full disk"
-			problems = append(problems, newProblem(unavailable, "cell_refuses_writes", cell.Status.Id, message))
-		case cell.Leader.GetScrub().GetUnresolved():
-			problems = append(problems, newProblem(
-				degraded,
-				"cell_diverged",
-				cell.Status.Id,
-				"its replicas hold different data, and no majority agrees",
-			))
-		case describeDamage(cell) != "":
-			problems = append(problems, newProblem(degraded, "cell_damaged", cell.Status.Id, describeDamage(cell)))
-		case cell.ID != routing.ControlCell && len(cell.Status.Voters) < cell.expectedVoterCount:
-			message := fmt.Sprintf(
-				"has %s, expected %d",
-				english.Plural(len(cell.Status.Voters), "voter", ""),
-				cell.expectedVoterCount,
-			)
-			problems = append(problems, newProblem(degraded, "cell_under_replicated", cell.Status.Id, message))
+		addProblem := func(severity cellindexv1.Health, code, message string) {
+			problems = append(problems, newProblem(severity, code, cell.Status.Id, message))
+		}
+		if !cell.Status.Serving {
+			if cell.ID == routing.ControlCell {
+				addProblem(degraded, "control_unavailable",
+					"repairs, drains and moves wait, and calls are unaffected: "+describeVoters(cell))
+			} else {
+				addProblem(unavailable, "cell_unavailable", "no leader has a majority: "+describeVoters(cell))
+			}
+			continue
+		}
+		if disputes := cell.Leader.GetCell().GetDisputes(); len(disputes) > 0 {
+			addProblem(unavailable, "span_disputed", describeDisputes(disputes))
+		}
+		if cell.Status.RefusesWrites {
+			addProblem(unavailable, "cell_refuses_writes",
+				"refuses writes that add data, because its majority depends on a full disk")
+		}
+		if cell.Leader.GetScrub().GetUnresolved() {
+			addProblem(degraded, "cell_diverged", "its replicas hold different data, and no majority agrees")
+		}
+		if damage := describeDamage(cell); damage != "" {
+			addProblem(degraded, "cell_damaged", damage)
+		}
+		voterCount := len(cell.Status.Voters)
+		if cell.ID != routing.ControlCell && voterCount < cell.expectedVoterCount {
+			addProblem(degraded, "cell_under_replicated",
+				fmt.Sprintf("has %s, expected %d", english.Plural(voterCount, "voter", ""), cell.expectedVoterCount))
 		}
 	}
 	return problems

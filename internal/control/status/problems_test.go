@@ -66,6 +66,22 @@ func TestEachBrokenBackupIsAProblem(t *testing.T) {
 	}
 }
 
+func TestNoProblemOfACellHidesAnother(t *testing.T) {
+	routingMap := newTestMap(t, 9, 2)
+	reports := newTestReports(routingMap)
+	reports["node-6"].Replicas[0].Scrub = &peerpb.ScrubReport{Unresolved: true}
+	reports["node-6"].Replicas[0].Cell = &peerpb.CellReport{RefusesWrites: true, Backup: &cellindexv1.CellBackupStatus{
+		Problem: "timeout", ProblemDuration: durationpb.New(time.Hour),
+		Lag: durationpb.New(time.Hour), Damage: "absent",
+	}}
+	var codes []string
+	for _, problem := range Evaluate(routingMap, reports).Problems {
+		codes = append(codes, problem.Code)
+	}
+	require.ElementsMatch(t,
+		[]string{"cell_refuses_writes", "cell_diverged", "backup_failing", "backup_damaged", "backup_lagging"}, codes)
+}
+
 func TestBackupLagOverAMinuteDegradesTheRegion(t *testing.T) {
 	routingMap := newTestMap(t, 9, 2)
 	evaluateWithLag := func(lag time.Duration) *cellindexv1.RegionStatus {

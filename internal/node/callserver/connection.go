@@ -54,6 +54,10 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 		case callpb.Call_PROBE:
 			c.answerProbe(received, len(message))
 		case callpb.Call_PING:
+			if failure := c.server.checkRegion(received.message.RegionId); failure != nil {
+				received.fail(failure)
+				continue
+			}
 			c.server.config.Statistics.RecordUnreachableNodes(c.stream.SourceHost(), received.message.UnreachableNodes)
 			received.reply.SpareProxyRate = uint32(c.server.getSpareProxyRate(now))
 			received.sendReply(&received.reply)

@@ -27,20 +27,18 @@ func (c *connection) answerProbe(probe *call, size int) {
 		return
 	}
 	c.joinZone(probe.message.Zone)
-	cellID, regionID := routing.CellID(probe.message.Cell), probe.message.RegionId
+	cellID := routing.CellID(probe.message.Cell)
 	hosted, routingMap := c.server.config.FindCell(cellID), c.server.config.Maps.Current()
 	probe.reply.Replica = &callpb.ReplicaState{}
-	switch {
-	case routingMap != nil && regionID != "" && regionID != routingMap.RegionID():
-		probe.fail(cellindexv1.Errorf(
-			cellindexv1.Error_UNAVAILABLE,
-			"the node at %s belongs to region %q, expected %q",
-			c.server.config.Address,
-			routingMap.RegionID(),
-			regionID,
-		))
+	if routingMap == nil {
+		probe.fail(newNotHostedError(cellID))
 		return
-	case routingMap == nil, hosted == nil && !c.server.expectsReplica(routingMap, cellID):
+	}
+	if failure := c.server.checkRegion(probe.message.RegionId); failure != nil {
+		probe.fail(failure)
+		return
+	}
+	if hosted == nil && !c.server.expectsReplica(routingMap, cellID) {
 		probe.fail(newNotHostedError(cellID))
 		return
 	}
@@ -52,6 +50,20 @@ func (c *connection) answerProbe(probe *call, size int) {
 	if state != nil {
 		probe.sendReply(&callpb.Reply{Replica: state})
 	}
+}
+
+// checkRegion returns nil if regionID is empty or that of the node's routing map.
+func (s *Server) checkRegion(regionID string) *cellindexv1.Error {
+	switch routingMap := s.config.Maps.Current(); {
+	case regionID == "":
+	case routingMap == nil:
+		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
+			"the node at %s belongs to no region, expected %q", s.config.Address, regionID)
+	case routingMap.RegionID() != regionID:
+		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
+			"the node at %s belongs to region %q, expected %q", s.config.Address, routingMap.RegionID(), regionID)
+	}
+	return nil
 }
 
 // expectsReplica reports whether routingMap assigns a data cell to this node, whose replica may still be starting.

@@ -130,7 +130,7 @@ type Call struct {
 	// Charges the call to what its rate limits have recently left unused, if possible. It is set if the
 	// caller's request has been charged already, or has waited for a leader.
 	ChargeUnusedAllowance bool `protobuf:"varint,24,opt,name=charge_unused_allowance,json=chargeUnusedAllowance,proto3" json:"charge_unused_allowance,omitempty"`
-	// With PROBE, if set: a node of any other region answers with an error.
+	// With PROBE or PING, if set: a node of any other region answers with an error.
 	RegionId string `protobuf:"bytes,11,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	// With PROBE: the client's zone, in which a hot replica first looks for the proxy of this stream.
 	Zone string `protobuf:"bytes,31,opt,name=zone,proto3" json:"zone,omitempty"`
