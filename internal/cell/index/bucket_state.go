@@ -95,7 +95,19 @@ func (e *Evaluator) loadForExchange(transaction kv.Transaction, scope Scope) (*b
 		return nil, bucket.checkBounds(partition)
 	}
 	bucket.setScope(scope)
+	if bucket.lacksRevision() {
+		bucket.stateRevision, bucket.isUnpublished, bucket.modified = unsplitRevision, bucket.end != "", true
+	}
 	return bucket, nil
+}
+
+// unsplitRevision is that of a state from before the first split. It is above the revision of a partition that lacks
+// a state, and below all that a split or a change has allocated.
+const unsplitRevision sequence = 1
+
+// lacksRevision reports whether a repair has made a partition of a bucket whose first split a recovery has lost.
+func (b *bucketReader) lacksRevision() bool {
+	return b.start == "" && b.hasBeenSplit && b.stateRevision == 0 && b.isStored()
 }
 
 // ExchangeBucketState makes the partition of scope adopt received if that is newer than its own state, and

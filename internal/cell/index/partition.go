@@ -121,7 +121,7 @@ func ReadPartitionStatus(view kv.Reader, scope Scope) (PartitionStatus, error) {
 	}
 	status := PartitionStatus{
 		HasTransfer:   bucket.transfer != nil,
-		NeedsExchange: bucket.isUnpublished || bucket.isUnconfirmed(scope.HistoryID),
+		NeedsExchange: bucket.isUnpublished || bucket.isUnconfirmed(scope.HistoryID) || bucket.lacksRevision(),
 	}
 	if bucket.isClosed {
 		status.ClosedRevision = uint64(bucket.stateRevision)

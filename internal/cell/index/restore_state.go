@@ -112,7 +112,8 @@ func (b *bucketWriter) recordRestorePhase(order RestoreOrder, isFinished bool) {
 		b.reservedRestore = restoreReference{}
 	}
 	if isFinished && b.protocolVersion >= restoreStateProtocolVersion {
-		b.finishedRestore = restoreReference{order.ID, order.TargetTime.UnixNano(), b.stateRevision}
+		revision := max(b.stateRevision, unsplitRevision)
+		b.finishedRestore = restoreReference{order.ID, order.TargetTime.UnixNano(), revision}
 	}
 	b.modified = true
 	b.recordStateChange()

@@ -23,7 +23,8 @@ func (r *bucketRecord) getRowRequirements() rowRequirements {
 	if r.usage.countVersions() == 0 {
 		return rowRequirements{}
 	}
-	hasSettings := r.exists || r.lacksState // The last import has replaced those of a deleted bucket.
+	// Generation 0 means that no partition has had a state. In a deleted bucket, the versions are those of an import.
+	hasSettings := r.exists || r.generation == 0
 	return rowRequirements{
 		needsBucket:     hasSettings,
 		needsVersioning: r.hasHistory() || (hasSettings && r.isVersioned()),

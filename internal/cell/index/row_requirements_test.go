@@ -28,7 +28,8 @@ func TestVersionsThatHaveLostTheirRecordKeepTheirBucketAndLocks(t *testing.T) {
 		f.recoverCell(0, earlier)
 		f.maintainPartitions()
 
-		require.True(t, f.executeRequest(&pb.GetObjectLockConfigurationRequest{}).GetGetObjectLockConfiguration().Enabled)
+		lock := f.executeRequest(&pb.GetObjectLockConfigurationRequest{})
+		require.True(t, lock.GetGetObjectLockConfiguration().Enabled)
 		f.requireRejection(pb.Error_OBJECT_LOCKED, &pb.DeleteObjectRequest{Key: "z", VersionId: id})
 	}
 }
@@ -68,4 +69,34 @@ func TestMergeKeepsTheVersioningThatOnePartitionHasStoredAlone(t *testing.T) {
 	require.True(t, f.readStatus("m").NeedsExchange)
 	f.maintainPartitions()
 	require.Equal(t, pb.Bucket_SUSPENDED, f.readRecord("").versioning)
+}
+
+func TestRecoveryToBeforeTheFirstSplitGivesTheOtherPartitionItsState(t *testing.T) {
+	f := newSplitFixture(t)
+	f.identifierStep = 1000
+	f.putKeys("a", "z")
+	earlier := f.copyCell(0)
+	f.splitAt("m")
+	f.moveSpan(f.spans[1], f.cells[0])
+	f.recoverCell(0, earlier)
+	f.maintainPartitions()
+	require.NotNil(t, f.getObject("z", ""))
+	require.Equal(t, f.readRecord("").sharedFields, f.readRecord("m").sharedFields)
+}
+
+func TestRowsWithoutAnyStateKeepTheirLocksInTheNextBucket(t *testing.T) {
+	f := newSplitFixture(t)
+	f.identifierStep = 1000
+	f.enableVersioning()
+	f.setDefaultRetention(nil)
+	id := f.executeRequest(&pb.PutObjectRequest{Key: "z", LegalHold: true}).GetPutObject().VersionId
+	earlier := f.copyCell(0)
+	f.splitAt("m")
+	f.moveSpan(f.spans[0], f.cells[1])
+	f.moveSpan(f.spans[1], f.cells[0])
+	f.recoverCell(0, earlier)
+	f.recoverCell(1, newEmptyFixture(t))
+	f.maintainPartitions()
+	f.executeRequest(&pb.CreateBucketRequest{})
+	f.requireRejection(pb.Error_OBJECT_LOCKED, &pb.DeleteObjectRequest{Key: "z", VersionId: id})
 }
