@@ -103,11 +103,14 @@ func (p restoreProbe) applyToVoters(id routing.CellID, startFault func(*Machine)
 }
 
 // recoverCell runs "cell recover" until it is accepted.
-func (p restoreProbe) recoverCell(id routing.CellID) {
+func (p restoreProbe) recoverCell(id routing.CellID) { p.recoverCellFrom(id, "") }
+
+// recoverCellFrom takes the node of the replica, which a newer backup requires, or "".
+func (p restoreProbe) recoverCellFrom(id routing.CellID, sourceNode string) {
 	recoveries := cellindexv1.NewRecoveryServiceClient(p.ConnectToControl())
 	p.WaitUntil("the recovery is accepted", func(*cellindexv1.RegionStatus) bool {
 		request := &cellindexv1.RecoverCellRequest{
-			Cell: id.String(), DryRun: true, AcceptFreedLocations: p.acceptsFreedLocations,
+			Cell: id.String(), DryRun: true, AcceptFreedLocations: p.acceptsFreedLocations, SourceNode: sourceNode,
 			StoppedNodes: ListHosts(p.Machines...), UncommittedAction: cellindexv1.UncommittedWrites_KEEP,
 		}
 		plan, err := recoveries.RecoverCell(p.t.Context(), request)
