@@ -45,6 +45,11 @@ func PauseGarbage(settings, known *cellindexv1.RetentionSettings, now time.Time)
 	return withPause(settings, true, max(GetPauseRevision(known)+2, uint64(now.UnixMicro())))
 }
 
+// RestorePause returns a copy of settings with the pause of revision, which must exceed their GetPauseRevision.
+func RestorePause(settings *cellindexv1.RetentionSettings, revision uint64) *cellindexv1.RetentionSettings {
+	return withPause(settings, true, revision)
+}
+
 // ResumeGarbage returns settings without their pause. The result undoes no later pause.
 func ResumeGarbage(settings *cellindexv1.RetentionSettings) *cellindexv1.RetentionSettings {
 	if !settings.GarbagePaused {

@@ -15,6 +15,7 @@ import (
 func (r *region) observeForBackup() backup.Observation {
 	return backup.Observation{
 		Map: r.routingMap, State: r.state, Reports: r.reports, Cells: r.listDataCells(), QuorumErr: r.mapQuorumErr,
+		PauseRevision: r.Fences.GetPauseRevision(),
 	}
 }
 

@@ -47,7 +47,7 @@ func (l *leader) repairSpans(
 
 // repairSpansAutomatically overrides the false claims that recoveries have left.
 func (l *leader) repairSpansAutomatically(ctx context.Context) error {
-	if hasRecoveredCell := l.Fences.GetDigest() != 0; !hasRecoveredCell || l.isPaused() || l.mapQuorumErr != nil {
+	if !l.Fences.HasRecoveredCell() || l.isPaused() || l.mapQuorumErr != nil {
 		return nil
 	}
 	repairs, err := l.planAutomaticSpanRepairs(ctx)

@@ -11,7 +11,7 @@ the control cell's next round, or for good without a control cell. Later recover
 **Fix.** `protectLocations` merges the settings of the routing map, of every other cell's leader, and of every readable replica and archive of the
 cell, and adds them to the incarnation's first effects. The cell's own copies count because a command can have reached no other cell.
 
-**Limit.** If only the destroyed replicas had stored a command, no evidence of it exists. It is lost like their other writes.
+**Limit.** If only the destroyed replicas had stored a command, no evidence of it exists. It is lost like their other writes. [Closed later](pause-lost-with-replicas.md).
 
 **Cost.** None on the request path. **Tests:** `TestRecoveryKeepsAPauseThatItsSurvivorMissed`, `TestRecoveryKeepsAPauseThatItsArchiveMissed`,
 `TestRecoveryKeepsTheRestoreWindowOfABackupThatItsSurvivorMissed`.

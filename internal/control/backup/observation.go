@@ -12,6 +12,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
@@ -22,6 +23,8 @@ type Observation struct {
 	Reports status.Reports
 	// Cells are the data cells.
 	Cells []*status.CellView
+	// PauseRevision is that of the last garbage pause which the nodes have stored, or 0.
+	PauseRevision uint64
 	// QuorumErr is nil if most nodes have stored Map. Only a Leadership sets it.
 	QuorumErr error
 }
@@ -40,9 +43,13 @@ type Leadership interface {
 	GetStoredMap() *routing.Map
 }
 
-// FindRetention returns the newest settings, or nil if they were never changed. Only the cells can have a pause.
+// FindRetention returns the newest settings, or nil if they were never changed.
 func (o Observation) FindRetention() *cellindexv1.RetentionSettings {
-	return status.FindNewestRetention(o.State.GetRetention(), o.Cells)
+	newest := status.FindNewestRetention(o.State.GetRetention(), o.Cells)
+	if o.PauseRevision <= cell.GetPauseRevision(newest) {
+		return newest
+	}
+	return cell.RestorePause(cmp.Or(newest, o.newInitialRetention()), o.PauseRevision)
 }
 
 // findAppliedRetention is FindRetention without a change that no cell has yet.

@@ -68,7 +68,7 @@ func (s *Service) observeRegion(ctx context.Context) (o Observation, err error) 
 	o.Cells = slices.DeleteFunc(status.ObserveCells(o.Map, o.Reports), func(observed *status.CellView) bool {
 		return observed.ID == routing.ControlCell
 	})
-	o.State = &peerpb.ControlState{}
+	o.State, o.PauseRevision = &peerpb.ControlState{}, s.config.Fences.GetPauseRevision()
 	return o, o.State.UnmarshalVT(o.Map.ControlBackup())
 }
 

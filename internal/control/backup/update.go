@@ -51,11 +51,36 @@ func (s *Service) UpdateRetention(
 			settings = cell.PauseGarbage(settings, known, s.config.WallClock())
 		}
 		response := s.applyRetention(ctx, o, settings)
-		// A cell that has sent no report can have a later resume.
-		if known = response.Settings; known.GarbagePaused || !request.GetGarbagePaused() {
+		if !request.GetGarbagePaused() {
 			return response, nil
 		}
+		// A cell that has sent no report can have a later resume.
+		if known = response.Settings; known.GarbagePaused {
+			return response, s.storePause(ctx, o, response)
+		}
 	}
+}
+
+// storePause makes a pause outlast the replicas that have it. Every recovery hears from more than half of the nodes.
+func (s *Service) storePause(ctx context.Context, o Observation, applied *cellindexv1.UpdateRetentionResponse) error {
+	storeOn := func(nodes []routing.Node) int {
+		revision := cell.GetPauseRevision(applied.Settings)
+		return s.config.Fences.StorePause(ctx, s.config.Pool, o.Map.RegionID(), nodes, revision)
+	}
+	// Pending cells already tell the caller that the pause is incomplete.
+	if 2*storeOn(o.listReportingNodes()) >= o.Map.NodeCount() || len(applied.PendingCells) > 0 {
+		return nil
+	}
+	if count := storeOn(o.Map.Nodes()); 2*count < o.Map.NodeCount() {
+		return grpcstatus.Errorf(codes.Unavailable, "every cell is paused, but only %d of %d nodes have "+
+			"stored the pause, so a recovery can lose it: repeat the command once half of them run",
+			count, o.Map.NodeCount())
+	}
+	return nil
+}
+
+func (o Observation) listReportingNodes() []routing.Node {
+	return slices.DeleteFunc(o.Map.Nodes(), func(node routing.Node) bool { return o.Reports[node.Name] == nil })
 }
 
 // needsControlCell is false for a pause, and for a request that only spreads the settings.
@@ -123,8 +148,7 @@ func (s *Service) CommitRetention(
 	}
 	o, err := s.commitSettings(ctx, leadership,
 		func(o Observation, previous *cellindexv1.RetentionSettings) (*cellindexv1.RetentionSettings, error) {
-			nodes := slices.DeleteFunc(o.Map.Nodes(), func(n routing.Node) bool { return o.Reports[n.Name] == nil })
-			wallClock := peer.CorrectClock(ctx, s.config.Pool, o.Map.RegionID(), nodes, s.config.WallClock)
+			wallClock := peer.CorrectClock(ctx, s.config.Pool, o.Map.RegionID(), o.listReportingNodes(), s.config.WallClock)
 			return o.prepareUpdate(ctx, request, previous, wallClock)
 		})
 	if err != nil {

@@ -28,6 +28,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/locationcheck"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/control/backup"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/peer"
@@ -170,13 +171,14 @@ func (p *Restart) Start(ctx context.Context, startReplicas func(context.Context,
 // findNewestRetention returns nil if the settings were never changed. A command can have
 // reached only the recovered cell, so each readable copy of it counts.
 func (p *Restart) findNewestRetention() *cellindexv1.RetentionSettings {
-	newest := status.FindNewestRetention(peerpb.ReadSettings(p.region.Map.ControlBackup()).Retention, p.region.Cells)
+	r := p.region
+	state := peerpb.ReadSettings(r.Map.ControlBackup())
 	for _, inspected := range p.inventory.copies {
 		if settings, err := cell.ParseSettings(inspected.State); err == nil {
-			newest = cell.MergeRetention(newest, settings.Retention)
+			state.Retention = cell.MergeRetention(state.Retention, settings.Retention)
 		}
 	}
-	return newest
+	return backup.Observation{State: state, Cells: r.Cells, PauseRevision: r.Fences.GetPauseRevision()}.FindRetention()
 }
 
 // InitialState is what every new incarnation writes on top of its source, also in a restored region.

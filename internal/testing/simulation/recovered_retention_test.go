@@ -87,10 +87,31 @@ func TestRecoveryKeepsAPauseThatItsSurvivorMissed(t *testing.T) {
 	runWithDueGarbage(t, func(p restoreProbe, injectFault func()) {
 		_, others := p.stopFollower()
 		p.pauseGarbageThrough(others[0])
-		time.Sleep(3 * time.Second) // The control cell adopts the pause. Until then, only the two voters have it.
 		p.destroyAndRestart(others)
 		injectFault()
 		p.requirePauseOutlastsRecovery("")
+	})
+}
+
+func TestPauseOutlastsItsOnlyReplicasAndAnOutageOfTheControlCell(t *testing.T) {
+	runWithShortGracePeriod(t, func(p restoreProbe) {
+		p.putETag("second")
+		time.Sleep(2 * shortGracePeriod)
+		_, others := p.stopFollower()
+		PowerOff(p.ControlMachines()[1:]...)
+		p.pauseGarbageThrough(others[0])
+		p.destroyAndRestart(others)
+		p.requirePauseOutlastsRecovery("")
+	})
+}
+
+func TestPauseFailsUnlessHalfOfTheNodesStoreIt(t *testing.T) {
+	runWithShortGracePeriod(t, func(p restoreProbe) {
+		_, others := p.stopFollower()
+		PowerOff(p.ControlMachines()...)
+		_, err := cellindexv1.NewBackupServiceClient(p.Connect(others[0])).UpdateRetention(p.t.Context(),
+			&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(true)})
+		require.ErrorContains(p.t, err, "only 2 of 6 nodes have stored")
 	})
 }
 

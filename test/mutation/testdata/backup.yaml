@@ -79,7 +79,7 @@ UnretiredBackupReleasesGarbage:
 
 PauseIgnoresALaterResumeOfACell:
   package: internal/control/backup
-  original: known.GarbagePaused || !request.GetGarbagePaused()
-  replacement: 'true'
+  original: known = response.Settings; known.GarbagePaused
+  replacement: known = response.Settings; known != nil
   test_package: internal/testing/simulation
   tests: TestPauseThatEveryCellConfirmsPrevailsOverTheResumeOfAFasterClock
