@@ -125,5 +125,5 @@ func updateChangeFeedSettings(ctx context.Context, env *environment, changed *ce
 			formatChangeFeedState(settings.GetEnabledByDefault()), settings.Retention.AsDuration().String(),
 			fmt.Sprint((*byteSize)(settings.MaxCellBytes)),
 		},
-	}.print), checkNoPendingCells(response))
+	}.print), checkUpdateIsComplete(response))
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -78,7 +79,8 @@ func updateAndPrintRetention(ctx context.Context, env *environment, request *cel
 	if err != nil {
 		return err
 	}
-	return cmp.Or(printResult(env, response, describeRetention(response.Settings).print), checkNoPendingCells(response))
+	err = printResult(env, response, describeRetention(response.Settings).print)
+	return cmp.Or(err, checkUpdateIsComplete(response))
 }
 
 // waitForPendingCells repeats an empty update, which spreads the newest settings, until every cell has answered.
@@ -87,7 +89,7 @@ func waitForPendingCells(
 ) (err error) {
 	for err == nil && len(response.PendingCells) > 0 {
 		if time.Now().After(deadline) {
-			return withExitCode(exitWaitTimeout, checkNoPendingCells(response))
+			return withExitCode(exitWaitTimeout, checkUpdateIsComplete(response))
 		}
 		fmt.Fprintln(env.stderr, "Waiting for", strings.Join(response.PendingCells, ", "))
 		concurrent.Sleep(ctx, backupPollInterval)
@@ -96,10 +98,15 @@ func waitForPendingCells(
 	return err
 }
 
-func checkNoPendingCells(response *cellindexv1.UpdateRetentionResponse) error {
-	if len(response.GetPendingCells()) == 0 {
+func checkUpdateIsComplete(response *cellindexv1.UpdateRetentionResponse) error {
+	switch {
+	case len(response.GetPendingCells()) > 0:
+		return fmt.Errorf("%s did not answer, and get the change from the control cell shortly after they serve again",
+			strings.Join(response.PendingCells, ", "))
+	case response.GetPauseLacksQuorum():
+		return errors.New("every cell is paused, but fewer than half of the nodes have stored the pause, " +
+			"so a recovery can lose it: repeat the command once they run")
+	default:
 		return nil
 	}
-	return fmt.Errorf("%s did not answer, and get the change from the control cell shortly after they serve again",
-		strings.Join(response.PendingCells, ", "))
 }

@@ -19,4 +19,4 @@ than half. The control cell and every recovery add that pause to the settings, u
 **Cost.** One sync on each node per pause. With fewer than half of the nodes, the command pauses the cells that it reaches, and exits 1.
 
 **Tests.** `TestRecoveryKeepsAPauseThatItsSurvivorMissed` without its wait, `TestPauseOutlastsItsOnlyReplicasAndAnOutageOfTheControlCell`,
-`TestPauseFailsUnlessHalfOfTheNodesStoreIt`.
+`TestPauseReportsThatFewerThanHalfOfTheNodesStoreIt`.

@@ -31,6 +31,7 @@ func (f fixture) loseMajority(survivor *devcluster.Process, lostVoters []string)
 	f.waitUntil(func() bool { return f.RunCLI("cell", "recover", lostCell.String(), "--dry-run").ExitCode == 0 })
 	return []string{
 		"cell", "recover", lostCell.String(), "--keep-uncommitted", "--discard", strings.Join(lostVoters, ","),
+		"--from", survivor.Name,
 	}
 }
 

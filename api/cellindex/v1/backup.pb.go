@@ -965,9 +965,11 @@ type UpdateRetentionResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Settings *RetentionSettings     `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The cells that did not answer. The control cell updates them when they serve.
-	PendingCells  []string `protobuf:"bytes,2,rep,name=pending_cells,json=pendingCells,proto3" json:"pending_cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PendingCells []string `protobuf:"bytes,2,rep,name=pending_cells,json=pendingCells,proto3" json:"pending_cells,omitempty"`
+	// Fewer than half of the nodes have stored the pause, so the loss of the replicas that have it would end it.
+	PauseLacksQuorum bool `protobuf:"varint,3,opt,name=pause_lacks_quorum,json=pauseLacksQuorum,proto3" json:"pause_lacks_quorum,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UpdateRetentionResponse) Reset() {
@@ -1012,6 +1014,13 @@ func (x *UpdateRetentionResponse) GetPendingCells() []string {
 		return x.PendingCells
 	}
 	return nil
+}
+
+func (x *UpdateRetentionResponse) GetPauseLacksQuorum() bool {
+	if x != nil {
+		return x.PauseLacksQuorum
+	}
+	return false
 }
 
 type GetBackupStatusRequest struct {
@@ -1722,10 +1731,11 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\rRetentionPlan\x129\n" +
 	"\acurrent\x18\x01 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\acurrent\x12;\n" +
 	"\bproposed\x18\x02 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\bproposed\x12\x16\n" +
-	"\x06losses\x18\x03 \x03(\tR\x06losses\"{\n" +
+	"\x06losses\x18\x03 \x03(\tR\x06losses\"\xa9\x01\n" +
 	"\x17UpdateRetentionResponse\x12;\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\bsettings\x12#\n" +
-	"\rpending_cells\x18\x02 \x03(\tR\fpendingCells\"\x18\n" +
+	"\rpending_cells\x18\x02 \x03(\tR\fpendingCells\x12,\n" +
+	"\x12pause_lacks_quorum\x18\x03 \x01(\bR\x10pauseLacksQuorum\"\x18\n" +
 	"\x16GetBackupStatusRequest\"\xce\x01\n" +
 	"\fBackupStatus\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12;\n" +

@@ -322,6 +322,7 @@ func (m *UpdateRetentionResponse) CloneVT() *UpdateRetentionResponse {
 	}
 	r := new(UpdateRetentionResponse)
 	r.Settings = m.Settings.CloneVT()
+	r.PauseLacksQuorum = m.PauseLacksQuorum
 	if rhs := m.PendingCells; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -987,6 +988,9 @@ func (this *UpdateRetentionResponse) EqualVT(that *UpdateRetentionResponse) bool
 		if vx != vy {
 			return false
 		}
+	}
+	if this.PauseLacksQuorum != that.PauseLacksQuorum {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2238,6 +2242,16 @@ func (m *UpdateRetentionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PauseLacksQuorum {
+		i--
+		if m.PauseLacksQuorum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.PendingCells) > 0 {
 		for iNdEx := len(m.PendingCells) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.PendingCells[iNdEx])
@@ -3221,6 +3235,9 @@ func (m *UpdateRetentionResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PauseLacksQuorum {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5906,6 +5923,26 @@ func (m *UpdateRetentionResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PendingCells = append(m.PendingCells, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseLacksQuorum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PauseLacksQuorum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

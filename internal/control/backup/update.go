@@ -56,27 +56,16 @@ func (s *Service) UpdateRetention(
 		}
 		// A cell that has sent no report can have a later resume.
 		if known = response.Settings; known.GarbagePaused {
-			return response, s.storePause(ctx, o, response)
+			response.PauseLacksQuorum = !s.storePause(ctx, o, cell.GetPauseRevision(known))
+			return response, nil
 		}
 	}
 }
 
-// storePause makes a pause outlast the replicas that have it. Every recovery hears from more than half of the nodes.
-func (s *Service) storePause(ctx context.Context, o Observation, applied *cellindexv1.UpdateRetentionResponse) error {
-	storeOn := func(nodes []routing.Node) int {
-		revision := cell.GetPauseRevision(applied.Settings)
-		return s.config.Fences.StorePause(ctx, s.config.Pool, o.Map.RegionID(), nodes, revision)
-	}
-	// Pending cells already tell the caller that the pause is incomplete.
-	if 2*storeOn(o.listReportingNodes()) >= o.Map.NodeCount() || len(applied.PendingCells) > 0 {
-		return nil
-	}
-	if count := storeOn(o.Map.Nodes()); 2*count < o.Map.NodeCount() {
-		return grpcstatus.Errorf(codes.Unavailable, "every cell is paused, but only %d of %d nodes have "+
-			"stored the pause, so a recovery can lose it: repeat the command once half of them run",
-			count, o.Map.NodeCount())
-	}
-	return nil
+// storePause reports whether half of the nodes have stored revision. Every recovery hears from one of those.
+func (s *Service) storePause(ctx context.Context, o Observation, revision uint64) bool {
+	count := s.config.Fences.StorePause(ctx, s.config.Pool, o.Map.RegionID(), o.listReportingNodes(), revision)
+	return 2*count >= o.Map.NodeCount()
 }
 
 func (o Observation) listReportingNodes() []routing.Node {
@@ -148,7 +137,8 @@ func (s *Service) CommitRetention(
 	}
 	o, err := s.commitSettings(ctx, leadership,
 		func(o Observation, previous *cellindexv1.RetentionSettings) (*cellindexv1.RetentionSettings, error) {
-			wallClock := peer.CorrectClock(ctx, s.config.Pool, o.Map.RegionID(), o.listReportingNodes(), s.config.WallClock)
+			nodes := o.listReportingNodes()
+			wallClock := peer.CorrectClock(ctx, s.config.Pool, o.Map.RegionID(), nodes, s.config.WallClock)
 			return o.prepareUpdate(ctx, request, previous, wallClock)
 		})
 	if err != nil {

@@ -270,7 +270,7 @@ func (r *dataPlaneRun) recoverFromReplica(id routing.CellID, archive string) (is
 		recoveries := cellindexv1.NewRecoveryServiceClient(r.ConnectToControl())
 		plan, err := recoveries.RecoverCell(r.t.Context(), request)
 		if err == nil {
-			request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
+			confirmPlan(request, plan)
 			_, err = recoveries.RecoverCell(r.t.Context(), request)
 			r.t.Logf("spans %v", plan.Spans)
 		}

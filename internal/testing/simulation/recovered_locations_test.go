@@ -68,7 +68,7 @@ func (p restoreProbe) planRecovery(archive string) (*cellindexv1.CellRecoveryPla
 	}
 	plan, err := p.requestRecovery(request)
 	require.NoError(p.t, err)
-	request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
+	confirmPlan(request, plan)
 	return plan, request
 }
 
@@ -221,7 +221,7 @@ func TestRecoveryNeedsNoFlagIfAMoveEndsDuringItsPlan(t *testing.T) {
 		}
 		plan, err := recoveries.RecoverCell(t.Context(), request)
 		require.NoError(t, err)
-		request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
+		confirmPlan(request, plan)
 		// That changes the routes while the recovery waits for the stopped nodes.
 		time.AfterFunc(time.Second, func() {
 			_, _ = moves.CancelMove(t.Context(), &cellindexv1.CancelMoveRequest{Id: move.Id})

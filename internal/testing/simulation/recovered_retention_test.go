@@ -50,9 +50,10 @@ func (p restoreProbe) recoverAcceptingLocations(archive string) {
 }
 
 func (p restoreProbe) pauseGarbageThrough(machine *Machine) {
-	_, err := cellindexv1.NewBackupServiceClient(p.Connect(machine)).UpdateRetention(p.t.Context(),
+	response, err := cellindexv1.NewBackupServiceClient(p.Connect(machine)).UpdateRetention(p.t.Context(),
 		&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(true)})
 	require.NoError(p.t, err)
+	require.False(p.t, response.PauseLacksQuorum)
 }
 
 // requirePauseOutlastsRecovery expects one due garbage record, which only a resumption may release.
@@ -105,13 +106,14 @@ func TestPauseOutlastsItsOnlyReplicasAndAnOutageOfTheControlCell(t *testing.T) {
 	})
 }
 
-func TestPauseFailsUnlessHalfOfTheNodesStoreIt(t *testing.T) {
+func TestPauseReportsThatFewerThanHalfOfTheNodesStoreIt(t *testing.T) {
 	runWithShortGracePeriod(t, func(p restoreProbe) {
 		_, others := p.stopFollower()
 		PowerOff(p.ControlMachines()...)
-		_, err := cellindexv1.NewBackupServiceClient(p.Connect(others[0])).UpdateRetention(p.t.Context(),
+		response, err := cellindexv1.NewBackupServiceClient(p.Connect(others[0])).UpdateRetention(p.t.Context(),
 			&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(true)})
-		require.ErrorContains(p.t, err, "only 2 of 6 nodes have stored")
+		require.NoError(p.t, err)
+		require.True(p.t, response.PauseLacksQuorum)
 	})
 }
 

@@ -14,8 +14,7 @@ func (p restoreProbe) recoverThroughControlNode(offset time.Duration) {
 	p.waitForBackup()
 	_, others := p.stopFollower()
 	p.destroyAndRestart(others)
-	plan, request := p.planRecovery("")
-	request.SourceNode = plan.Source.Node
+	_, request := p.planRecovery("")
 	coordinator := p.ControlMachines()[0]
 	correctClock := coordinator.StepClock(offset)
 	_, err := cellindexv1.NewRecoveryServiceClient(p.Connect(coordinator)).RecoverCell(p.t.Context(), request)

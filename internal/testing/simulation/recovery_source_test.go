@@ -4,7 +4,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
+
+// confirmPlan makes request the command that plan prints.
+func confirmPlan(request *cellindexv1.RecoverCellRequest, plan *cellindexv1.CellRecoveryPlan) {
+	request.DryRun, request.DiscardedNodes, request.SourceNode = false, plan.DiscardedNodes, plan.Source.Node
+}
 
 func TestRecoveryUsesAReplicaThatIsOlderThanTheBackupOnlyIfItIsNamed(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
@@ -17,6 +24,7 @@ func TestRecoveryUsesAReplicaThatIsOlderThanTheBackupOnlyIfItIsNamed(t *testing.
 		p.destroyAndRestart(others)
 
 		_, request := p.planRecovery("")
+		request.SourceNode = ""
 		_, err := p.requestRecovery(request)
 		require.ErrorContains(t, err, "the backup of cell-001 is newer than the replica")
 		require.ErrorContains(t, err, "cellindex cell restore")

@@ -36,7 +36,7 @@ func (p restoreProbe) recoverWithoutFlag() (err error) {
 		}
 		var plan *cellindexv1.CellRecoveryPlan
 		if plan, err = recoveries.RecoverCell(p.t.Context(), request); err == nil {
-			request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
+			confirmPlan(request, plan)
 			_, err = recoveries.RecoverCell(p.t.Context(), request)
 		}
 		return err == nil || strings.Contains(err.Error(), "-locations")

@@ -115,7 +115,7 @@ func (p restoreProbe) recoverCellFrom(id routing.CellID, sourceNode string) {
 		}
 		plan, err := recoveries.RecoverCell(p.t.Context(), request)
 		if err == nil {
-			request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
+			confirmPlan(request, plan)
 			_, err = recoveries.RecoverCell(p.t.Context(), request)
 		}
 		p.logger.Info("requested the recovery of a cell", "cell", id, "error", err)
