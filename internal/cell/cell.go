@@ -28,8 +28,10 @@ type Config struct {
 	IsAnyDiskFull func() bool
 	// WallClock supplies displayed times and the floor of new IDs. It orders nothing.
 	WallClock func() time.Time
-	// ReadWallClock returns the WallClock of a member's node. Only Object Lock uses it.
+	// ReadWallClock returns the WallClock of a member's node. Only Object Lock and not_before_ms use it.
 	ReadWallClock func(context.Context, *peerpb.Member) (time.Time, error)
+	// PeerClocks may be nil.
+	PeerClocks PeerClocks
 	// PeriodicEntries is shared by the cells of a node. Nil means no limit.
 	PeriodicEntries *EntryLimiter
 	// ExchangeBucketState calls Partitions.ExchangeBucketState of the leader that owns a position in another cell.

@@ -114,7 +114,9 @@ func (m *mutation) executeFirstAttempt(transaction kv.Transaction, entry *entry,
 		return nil
 	}
 	if errors.Is(err, index.ErrNeedsClocks) {
-		m.result.Error = errNeedsClocks
+		if m.result.Error = errNeedsClocks; m.hasOwnClockReading {
+			m.result.Error = errClocksDisagree
+		}
 		return nil
 	}
 	if errors.Is(err, index.ErrNeedsClosing) {

@@ -147,6 +147,7 @@ func (c *voterClocks) queryClocks() (result *clockReading) {
 		}
 		defer time.AfterFunc(clockTieBreakTimeout, cancel).Stop()
 	}
+	reading.bounds.UpperMs = c.config.verifyUpperBound(reading.bounds, timesByNode)
 	return result
 }
 

@@ -27,6 +27,7 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		PeriodicEntries:     n.periodicEntries,
 		WallClock:           n.config.WallClock,
 		ReadWallClock:       n.newWallClockReader(environment.Cell),
+		PeerClocks:          n.peerClocks,
 		ExchangeBucketState: n.moves.SendBucketState,
 		GetRoutingMap:       n.maps.Current,
 		Lead: func(ctx context.Context, leader *cell.Leader) {

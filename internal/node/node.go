@@ -60,30 +60,31 @@ type Node struct {
 	self      routing.Node
 	startTime time.Time
 
-	loop      *scheduling.Loop
-	logWrites *directio.Queue
-	directory *datadir.Directory
-	journal   *raftlog.Journal
-	maps      *mapstore.Store
-	fences    *fence.Store
-	dialer    transport.Dialer
-	pool      *transport.Pool
-	caller    *peer.Caller
-	status    *status.Service
-	server    *transport.Server
-	engine    *storage.Engine
-	shipping  *shipping.Service
-	host      *replicahost.Host
-	gossip    *gossip.Agent
-	calls     *callserver.Server
-	unary     *indexservice.AdmissionQueue
-	callStats *callstats.NodeStats
-	delay     scheduling.DelayMeter
-	budget    *scheduling.Budget
-	control   *control.Controller
-	moves     *move.Service
-	backups   backupServices
-	mapBackup controlbackup.MapBackup
+	loop       *scheduling.Loop
+	logWrites  *directio.Queue
+	directory  *datadir.Directory
+	journal    *raftlog.Journal
+	maps       *mapstore.Store
+	fences     *fence.Store
+	dialer     transport.Dialer
+	pool       *transport.Pool
+	caller     *peer.Caller
+	status     *status.Service
+	server     *transport.Server
+	engine     *storage.Engine
+	shipping   *shipping.Service
+	host       *replicahost.Host
+	gossip     *gossip.Agent
+	peerClocks *gossip.PeerClocks
+	calls      *callserver.Server
+	unary      *indexservice.AdmissionQueue
+	callStats  *callstats.NodeStats
+	delay      scheduling.DelayMeter
+	budget     *scheduling.Budget
+	control    *control.Controller
+	moves      *move.Service
+	backups    backupServices
+	mapBackup  controlbackup.MapBackup
 
 	disk        *diskspace.Monitor
 	termStarts  *termstart.Store
@@ -313,6 +314,7 @@ func (n *Node) openHost() (err error) {
 	}
 	n.disk = diskspace.NewMonitor(n.directory, n.config.DiskReserveBytes, n.config.Logger)
 	peers := gossip.NewPeerTable()
+	n.peerClocks = &peers.Clocks
 	n.shipping = shipping.NewService(shipping.Config{
 		FS: n.config.FS, Dialer: n.dialer, BytesPerSecond: n.config.SnapshotBytesPerSecond, Budget: n.budget,
 	})
@@ -365,6 +367,7 @@ func (n *Node) openHost() (err error) {
 		Pool:          n.pool,
 		Logger:        n.config.Logger,
 		Peers:         peers,
+		WallClock:     n.config.WallClock,
 		SeedAddresses: n.config.JoinAddresses,
 
 		ReportSlowCall: n.status.SlowLinks.ReportSlowCall,

@@ -265,7 +265,9 @@ type GossipState struct {
 	// The node has replicas on copied files, which their cells have not verified.
 	HasCopiedReplicas bool `protobuf:"varint,20,opt,name=has_copied_replicas,json=hasCopiedReplicas,proto3" json:"has_copied_replicas,omitempty"`
 	// A caller whose own digest differs calls NodeService.ExchangeFences.
-	FenceDigest   uint64 `protobuf:"fixed64,30,opt,name=fence_digest,json=fenceDigest,proto3" json:"fence_digest,omitempty"`
+	FenceDigest uint64 `protobuf:"fixed64,30,opt,name=fence_digest,json=fenceDigest,proto3" json:"fence_digest,omitempty"`
+	// The node's wall clock, or 0 before protocol version 6.
+	UnixTimeMs    int64 `protobuf:"varint,33,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +354,13 @@ func (x *GossipState) GetHasCopiedReplicas() bool {
 func (x *GossipState) GetFenceDigest() uint64 {
 	if x != nil {
 		return x.FenceDigest
+	}
+	return 0
+}
+
+func (x *GossipState) GetUnixTimeMs() int64 {
+	if x != nil {
+		return x.UnixTimeMs
 	}
 	return 0
 }
@@ -507,7 +516,7 @@ const file_internal_base_peerpb_gossip_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\v25.cellindex.peer.v1.LocateNodesResponse.AddressesEntryR\taddresses\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd0\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x02\n" +
 	"\vGossipState\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x18\n" +
@@ -516,7 +525,9 @@ const file_internal_base_peerpb_gossip_proto_rawDesc = "" +
 	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x12)\n" +
 	"\x10protocol_version\x18\x06 \x01(\rR\x0fprotocolVersion\x12.\n" +
 	"\x13has_copied_replicas\x18\x14 \x01(\bR\x11hasCopiedReplicas\x12!\n" +
-	"\ffence_digest\x18\x1e \x01(\x06R\vfenceDigestJ\x04\b\x1f\x10 J\x04\b \x10!\"\xa9\x02\n" +
+	"\ffence_digest\x18\x1e \x01(\x06R\vfenceDigest\x12 \n" +
+	"\funix_time_ms\x18! \x01(\x03R\n" +
+	"unixTimeMsJ\x04\b\x1f\x10 J\x04\b \x10!\"\xa9\x02\n" +
 	"\x0fGenerationClaim\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12)\n" +

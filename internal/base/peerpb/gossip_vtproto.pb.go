@@ -117,6 +117,7 @@ func (m *GossipState) CloneVT() *GossipState {
 	r.ProtocolVersion = m.ProtocolVersion
 	r.HasCopiedReplicas = m.HasCopiedReplicas
 	r.FenceDigest = m.FenceDigest
+	r.UnixTimeMs = m.UnixTimeMs
 	if rhs := m.RoutingMapVersion; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMapVersion }); ok {
 			r.RoutingMapVersion = vtpb.CloneVT()
@@ -323,6 +324,9 @@ func (this *GossipState) EqualVT(that *GossipState) bool {
 		return false
 	}
 	if this.FenceDigest != that.FenceDigest {
+		return false
+	}
+	if this.UnixTimeMs != that.UnixTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -664,6 +668,13 @@ func (m *GossipState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnixTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixTimeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.FenceDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FenceDigest))
@@ -979,6 +990,9 @@ func (m *GossipState) SizeVT() (n int) {
 	}
 	if m.FenceDigest != 0 {
 		n += 10
+	}
+	if m.UnixTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1880,6 +1894,25 @@ func (m *GossipState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FenceDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixTimeMs", wireType)
+			}
+			m.UnixTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

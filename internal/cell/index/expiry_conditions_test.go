@@ -170,3 +170,12 @@ func TestRejectionQuotesAVersionIDThatCouldBreakALine(t *testing.T) {
 		require.Contains(t, err.Error(), `"a\nb"`)
 	}
 }
+
+func TestDefaultRetentionNeedsAnUpperBoundOfTheTime(t *testing.T) {
+	f := newLockFixture(t)
+	f.setDefaultRetention(&pb.DefaultRetention{Mode: compliance, Days: 1})
+	f.scope.Clocks = MajorityTime{testTimeMs, UnknownUpperMs}
+	_, err := f.tryRequest(newPut("k", "A"))
+	require.ErrorIs(t, err, ErrNeedsClocks)
+	require.Empty(t, f.listGarbageLocations())
+}

@@ -21,9 +21,13 @@ var ErrNeedsClocks = errors.New("the mutation needs the wall clocks of a majorit
 type MajorityTime struct {
 	// The clocks of a majority have reached LowerMs. A retention ends by it.
 	LowerMs int64
-	// The clocks of a majority have not passed UpperMs. A default retention starts at it.
+	// The clocks of a majority have not passed UpperMs. A default retention starts at it, unless it is
+	// at least UnknownUpperMs.
 	UpperMs int64
 }
+
+// UnknownUpperMs means that the clocks differ widely, and that nothing shows which is right.
+const UnknownUpperMs = 1 << 62
 
 // VoterClocks supplies the MajorityTime of one mutation.
 type VoterClocks interface {
@@ -115,7 +119,7 @@ func (b *bucketWriter) addDefaultRetention(added *version) error {
 		return err
 	}
 	now, isKnown := b.clocks.GetMajorityTime()
-	if !isKnown {
+	if !isKnown || now.UpperMs >= UnknownUpperMs {
 		return ErrNeedsClocks
 	}
 	end := time.UnixMilli(now.UpperMs).UTC().AddDate(int(rule.years), 0, int(rule.days))

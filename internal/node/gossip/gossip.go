@@ -61,6 +61,8 @@ type Config struct {
 	Fences    *fence.Store
 	Pool      *transport.Pool
 	Logger    *slog.Logger
+	// WallClock defaults to time.Now.
+	WallClock func() time.Time
 	// Peers receives what the Agent learns.
 	Peers *PeerTable
 	// ReportSlowCall, unless it is nil, receives each witness whose call in a round has timed out.
@@ -95,6 +97,9 @@ func Open(config Config) (*Agent, error) {
 		return nil, err
 	}
 	config.Host.ExpectLogMarks(ledger)
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
 	agent := &Agent{
 		config:            config,
 		ledger:            ledger,
@@ -286,6 +291,7 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 		DiskFull:        a.config.Host.IsDiskFull(),
 		ProtocolVersion: peerpb.CurrentProtocol,
 		FenceDigest:     a.config.Fences.GetDigest(),
+		UnixTimeMs:      a.config.WallClock().UnixMilli(),
 
 		HasCopiedReplicas: a.config.Host.HasCopiedReplicas(),
 	}
@@ -297,6 +303,9 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 
 func (a *Agent) observeState(state *peerpb.GossipState) {
 	a.config.Peers.recordState(state)
+	if state.GetUnixTimeMs() != 0 && state.Node != a.config.Self.Name {
+		a.config.Peers.Clocks.recordSample(state.Node, time.UnixMilli(state.UnixTimeMs))
+	}
 	if a.isNewerMap(routing.ParseVersion(state.GetRoutingMapVersion())) {
 		select {
 		case a.newerMapAnnounced <- struct{}{}:

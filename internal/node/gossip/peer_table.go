@@ -15,6 +15,8 @@ const diskFullValidity = 5 * roundInterval
 
 // PeerTable holds the latest gossip about each node. It is safe for concurrent use.
 type PeerTable struct {
+	Clocks PeerClocks
+
 	mutex sync.Mutex
 	peers map[string]peerState
 }

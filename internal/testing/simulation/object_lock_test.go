@@ -120,10 +120,10 @@ func TestOneWrongClockNeitherEndsNorShortensARetention(t *testing.T) {
 				require.NoError(t, b.deleteVersion(expiring))
 				require.InDelta(t, day, measureRemainingRetention(b.putVersion(0)), float64(time.Second))
 
-				voters[2].Kill() // No clock can now decide between the other two.
+				voters[2].Kill() // Only the clocks of other nodes can now decide between the other two.
 				time.Sleep(readingExpiry)
 				require.ErrorIs(t, b.deleteVersion(retained), cellindexv1.Error_OBJECT_LOCKED)
-				require.Greater(t, measureRemainingRetention(b.putVersion(0)), day-time.Second)
+				require.InDelta(t, day, measureRemainingRetention(b.putVersion(0)), float64(time.Second))
 				voters[2].Start()
 				region.WaitUntilHealthy()
 				restoreClock()
@@ -134,6 +134,21 @@ func TestOneWrongClockNeitherEndsNorShortensARetention(t *testing.T) {
 		voters[2].StepClock(2 * day)
 		time.Sleep(readingExpiry)
 		require.NoError(t, b.deleteVersion(retained))
+	})
+}
+
+func TestLeaderWhoseClockIsBehindDatesWritesCorrectly(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		b := newLockedBucket(region)
+		for _, wrong := range region.WaitForVoters(faultedCell) {
+			restoreClock := wrong.StepClock(-year)
+			for _, delay := range []time.Duration{0, 3 * time.Second} {
+				time.Sleep(delay)
+				require.WithinDuration(t, time.Now(), time.UnixMilli(b.putVersion(0).LastModifiedMs), time.Second)
+			}
+			restoreClock()
+			time.Sleep(3 * time.Second)
+		}
 	})
 }
 

@@ -80,6 +80,7 @@ func TestLargestVersionIsReplicated(t *testing.T) {
 func TestVersionFromAWrongClockIsReplicated(t *testing.T) {
 	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
 		p.source.stepAllClocks(time.Until(time.Unix(86400, 0)))
+		time.Sleep(15 * time.Second) // A leader corrects its clock by its peers' until they have gossiped again.
 		p.putLocation("k", "A")
 		require.Less(t, p.callSource(&pb.GetObjectRequest{Key: "k"}).GetGetObject().Object.LastModifiedMs, int64(1e9))
 		p.catchUp()
