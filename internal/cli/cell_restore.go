@@ -81,7 +81,9 @@ func restoreCell(
 	if err != nil {
 		return explainRefusal(env, "restore", err)
 	}
-	err = printResult(env, plan, func(output io.Writer) error { return printRecoveryPlan(output, plan) })
+	err = printResult(env, plan, func(output io.Writer) error {
+		return printRecoveryPlan(output, env.region.getID(), plan)
+	})
 	if err != nil || plan.Applied {
 		return err
 	}
@@ -104,7 +106,7 @@ func waitForIncarnation(ctx context.Context, env *environment, plan *cellindexv1
 		fmt.Errorf("%s is restored, but does not serve after %v", plan.Cell, incarnationStartTimeout))
 }
 
-func summarizeRestoration(plan *cellindexv1.CellRecoveryPlan) table {
+func summarizeRestoration(regionID string, plan *cellindexv1.CellRecoveryPlan) table {
 	voters, end := strings.Join(plan.Voters, ", "), formatRestoreTime(plan.BackupTime)
 	if plan.Applied {
 		return table{{fmt.Sprintf("%s is restored on %s, as incarnation %d. Any write after %s is lost.",
@@ -113,6 +115,6 @@ func summarizeRestoration(plan *cellindexv1.CellRecoveryPlan) table {
 	return table{
 		{fmt.Sprintf("%s would be restored on %s.", plan.Cell, voters)},
 		{fmt.Sprintf("Any write after %s would be lost, even if it was acknowledged. To proceed:", end)},
-		{fmt.Sprintf("  cellindex cell restore %s --confirm --min-backup-time %s", plan.Cell, end)},
+		formatCellCommand(regionID, "cell restore", plan, "--confirm", "--min-backup-time", end),
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/shell/shelltest"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/control/status"
@@ -59,6 +60,33 @@ func TestPrintedRestoreCommandNamesItsBucketAndRegion(t *testing.T) {
 			require.Equal(t, []string{restore.Account + "/photos"}, operands)
 			require.Equal(t, "true", getFlag("confirm"))
 		}
+	}
+}
+
+func TestPrintedRecoveryCommandsKeepTheirArguments(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 30 {
+		cell, node, archive := shelltest.GenerateKey(random), shelltest.GenerateKey(random), shelltest.GenerateKey(random)
+		for name, plan := range map[string]*cellindexv1.CellRecoveryPlan{
+			"cell recover":  {Source: &cellindexv1.CellRecoveryPlan_Replica{Node: node, Archive: archive}},
+			"cell restore":  {BackupTime: timestamppb.Now()},
+			"cell recreate": {},
+		} {
+			plan.Cell = cell
+			var output strings.Builder
+			require.NoError(t, printRecoveryPlan(&output, testRegionID, plan))
+			operands, getFlag := pasteCommand(t, output.String(), name)
+			require.Equal(t, []string{cell}, operands)
+			if plan.Source != nil {
+				require.Equal(t, []string{node, archive}, []string{getFlag("from"), getFlag("from-archive")})
+			}
+		}
+		var output strings.Builder
+		require.NoError(t, printSpanRepairPlan(&output, testRegionID, &cellindexv1.SpanRepairPlan{
+			Spans: []*cellindexv1.SpanRepair{{Span: routing.FullSpan.Proto()}}, LossyOwners: []string{"$(a)"},
+		}))
+		_, getFlag := pasteCommand(t, output.String(), "cell repair-spans")
+		require.Equal(t, "[$(a)]", getFlag("accept-loss-in"))
 	}
 }
 

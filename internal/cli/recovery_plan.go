@@ -15,6 +15,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/shell"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
@@ -71,14 +72,16 @@ func (o *recoveryOptions) runRecovery(
 
 // printPlan returns a refusal if plan lacks only the operator's confirmation.
 func (o *recoveryOptions) printPlan(env *environment, plan *cellindexv1.CellRecoveryPlan) error {
-	err := printResult(env, plan, func(output io.Writer) error { return printRecoveryPlan(output, plan) })
+	err := printResult(env, plan, func(output io.Writer) error {
+		return printRecoveryPlan(output, env.region.getID(), plan)
+	})
 	if err != nil || plan.Applied || o.dryRun {
 		return err
 	}
 	return withExitCode(exitRefused, fmt.Errorf("recovery of %s requires --discard. Nothing was changed", plan.Cell))
 }
 
-func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) error {
+func printRecoveryPlan(output io.Writer, regionID string, plan *cellindexv1.CellRecoveryPlan) error {
 	sections := []table{tabulateInspectedReplicas(plan.Replicas)}
 	sections = append(sections, tabulateAffectedBuckets(plan.AffectedBuckets)...)
 	if plan.AffectedBuckets == nil && len(plan.Spans) > 0 {
@@ -109,16 +112,16 @@ func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) err
 		sections = append(sections, table{
 			{"Before you use a replica: " + plan.NewerBackup + "."},
 			{"To keep what the backup has, run this instead:"},
-			{"  cellindex cell restore " + plan.Cell},
+			formatCellCommand(regionID, "cell restore", plan),
 		})
 	}
 	switch {
 	case plan.BackupTime != nil:
-		sections = append(sections, summarizeRestoration(plan))
+		sections = append(sections, summarizeRestoration(regionID, plan))
 	case plan.Source == nil:
-		sections = append(sections, summarizeRecreation(plan))
+		sections = append(sections, summarizeRecreation(regionID, plan))
 	default:
-		sections = append(sections, summarizeRecovery(plan))
+		sections = append(sections, summarizeRecovery(regionID, plan))
 	}
 	if decisions := describeDecisions(plan); len(decisions) > 0 && !plan.Applied {
 		sections = append(sections, decisions)
@@ -139,6 +142,11 @@ func describeLocationRisk(plan *cellindexv1.CellRecoveryPlan) []table {
 		return nil
 	}
 	return []table{rows}
+}
+
+// formatCellCommand returns the row of a command for the cell of plan.
+func formatCellCommand(regionID, name string, plan *cellindexv1.CellRecoveryPlan, flags ...string) []string {
+	return []string{"  " + shell.FormatCommand(regionID, name, []string{plan.Cell}, flags...)}
 }
 
 func formatDiscardFlag(plan *cellindexv1.CellRecoveryPlan) string {
@@ -182,7 +190,7 @@ func tabulateRecoveredSpans(spans []*cellindexv1.SpanRecovery) (table, error) {
 	return rows, nil
 }
 
-func summarizeRecovery(plan *cellindexv1.CellRecoveryPlan) table {
+func summarizeRecovery(regionID string, plan *cellindexv1.CellRecoveryPlan) table {
 	source := plan.Source
 	if plan.Applied {
 		return table{
@@ -197,11 +205,11 @@ func summarizeRecovery(plan *cellindexv1.CellRecoveryPlan) table {
 			},
 		}
 	}
-	flags := "--from " + source.Node
+	flags := []string{"--from", source.Node}
 	if source.Archive != "" {
-		flags += " --from-archive=" + source.Archive
+		flags = append(flags, "--from-archive="+source.Archive)
 	}
-	flags += " " + formatDiscardFlag(plan)
+	flags = append(flags, formatDiscardFlag(plan))
 	return table{
 		{
 			fmt.Sprintf(
@@ -218,11 +226,11 @@ func summarizeRecovery(plan *cellindexv1.CellRecoveryPlan) table {
 				source.LastIndex,
 			),
 		},
-		{fmt.Sprintf("  cellindex cell recover %s %s", plan.Cell, flags)},
+		formatCellCommand(regionID, "cell recover", plan, flags...),
 	}
 }
 
-func summarizeRecreation(plan *cellindexv1.CellRecoveryPlan) table {
+func summarizeRecreation(regionID string, plan *cellindexv1.CellRecoveryPlan) table {
 	voters := strings.Join(plan.Voters, ", ")
 	if plan.Applied {
 		return table{
@@ -239,6 +247,6 @@ func summarizeRecreation(plan *cellindexv1.CellRecoveryPlan) table {
 	return table{
 		{fmt.Sprintf("%s would restart empty on %s.", plan.Cell, voters)},
 		{"Every bucket of the cell would be lost; with a backup, use 'cell restore' instead. To proceed:"},
-		{fmt.Sprintf("  cellindex cell recreate %s %s", plan.Cell, formatDiscardFlag(plan))},
+		formatCellCommand(regionID, "cell recreate", plan, formatDiscardFlag(plan)),
 	}
 }

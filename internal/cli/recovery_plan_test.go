@@ -21,9 +21,9 @@ func TestPrintedCommandLeavesTheDecisionsToTheOperator(t *testing.T) {
 		}},
 	}
 	var output strings.Builder
-	require.NoError(t, printRecoveryPlan(&output, plan))
+	require.NoError(t, printRecoveryPlan(&output, testRegionID, plan))
 	before, after, found := strings.Cut(output.String(),
-		"  cellindex cell recover cell-001 --from node-1 --discard=node-2,node-3\n")
+		"  cellindex cell recover cell-001 --from node-1 --discard=node-2,node-3 --region-id east\n")
 	require.True(t, found, output.String())
 	require.Regexp(t, `acme +photos +"two\\nlines"`, before)
 	require.Contains(t, before, plan.UnverifiedLocationRisk)
@@ -39,7 +39,7 @@ func TestPrintedCommandAcceptsNoLocationRisk(t *testing.T) {
 	for command, plan := range plansByCommand {
 		requireFlagAfterCommand := func(expectedFlags ...string) {
 			var output strings.Builder
-			require.NoError(t, printRecoveryPlan(&output, plan))
+			require.NoError(t, printRecoveryPlan(&output, testRegionID, plan))
 			_, remainder, found := strings.Cut(output.String(), "  cellindex cell "+command)
 			require.True(t, found, output.String())
 			arguments, decisions, _ := strings.Cut(remainder, "\n")

@@ -281,7 +281,7 @@ func (p *versionPut) updateInPlace(parts kv.Batch) (isApplied bool, _ error) {
 	if before.extended.GetLegalHold() && !after.extended.GetLegalHold() {
 		return false, cellindexv1.Errorf(cellindexv1.Error_OBJECT_LOCKED,
 			"version %s of key %s has a legal hold, which only PutObjectLegalHold releases",
-			p.stored.formatID(), quoteValue(p.key))
+			quoteVersionID(p.stored.formatID()), quoteValue(p.key))
 	}
 	change := versionChange{cause: causeTagging, before: &p.stored, after: &updated}
 	if before.extended.GetLegalHold() != after.extended.GetLegalHold() ||

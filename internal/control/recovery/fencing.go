@@ -93,7 +93,7 @@ func (r Region) checkUnchanged(ctx context.Context, planned cellInventory) error
 	}
 	if index := slices.IndexFunc(current.copies, planned.lacksWritesOf); index >= 0 {
 		return &OutdatedPlanError{fmt.Sprintf("%s has reached index %d of %s since it was inspected: "+
-			"run 'cellindex cell recover %[3]s', unless the cell serves",
+			"run 'cellindex cell recover' for it, unless the cell serves",
 			current.copies[index].node.Name, current.copies[index].LastIndex, planned.cell)}
 	}
 	return nil
