@@ -97,7 +97,7 @@ func (p *changePrinter) printPage(page *cellindexv1.ReadChangesResponse) error {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(p.output, "%s\n", p.line.Bytes())
+		fmt.Fprintf(terminalWriter{p.output}, "%s\n", p.line.Bytes())
 	}
 	if err := p.output.Flush(); err != nil || p.cursorPath == "" {
 		return err

@@ -87,11 +87,6 @@ func (b CellBackup) NewUnfinishedRestoreError(request *cellindexv1.RestoreBucket
 		"or restore a later time if this command is refused: %s", FormatRestoreCommand(b.regionID, request))
 }
 
-// NewUnfinishedRestoreError is the method of CellBackup without a region.
-func NewUnfinishedRestoreError(request *cellindexv1.RestoreBucketRequest) error {
-	return CellBackup{}.NewUnfinishedRestoreError(request)
-}
-
 // FormatRestoreCommand returns the command line that repeats request.
 func FormatRestoreCommand(regionID string, request *cellindexv1.RestoreBucketRequest) string {
 	return shell.FormatCommand(regionID, "bucket restore", []string{request.Account + "/" + request.Bucket},

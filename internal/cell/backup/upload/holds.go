@@ -14,7 +14,7 @@ func (t *Term) storePendingHolds(ctx context.Context, b backup.CellBackup) error
 	pending, err := t.Leader.Retention.ReadPendingHolds()
 	for name, request := range pending {
 		if err := b.Holds.WriteMessage(ctx, name, request); err != nil {
-			return fmt.Errorf("%w (%w)", backup.NewUnfinishedRestoreError(request), err)
+			return fmt.Errorf("%w; %w", err, b.NewUnfinishedRestoreError(request))
 		}
 		if err := t.Leader.Retention.SetPendingHold(ctx, name, nil); err != nil {
 			return err
