@@ -66,7 +66,8 @@ func TestPrintedRestoreCommandNamesItsBucketAndRegion(t *testing.T) {
 func TestPrintedRecoveryCommandsKeepTheirArguments(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 30 {
-		cell, node, archive := shelltest.GenerateKey(random), shelltest.GenerateKey(random), shelltest.GenerateKey(random)
+		cell, node := shelltest.GenerateKey(random), shelltest.GenerateKey(random)
+		archive := shelltest.GenerateKey(random)
 		for name, plan := range map[string]*cellindexv1.CellRecoveryPlan{
 			"cell recover":  {Source: &cellindexv1.CellRecoveryPlan_Replica{Node: node, Archive: archive}},
 			"cell restore":  {BackupTime: timestamppb.Now()},

@@ -12,7 +12,8 @@ func TestNoMessageFormatsACommandItself(t *testing.T) {
 	const variableCommand = `(?m)^(.*["' ]cellindex (?:[a-z-]+ )+(?:%[\[sqv]|" *\+ *[a-z]).*)$`
 	for path, lines := range findMatchesByFile(t, `^(client|internal)/.*\.go$`, variableCommand) {
 		for _, line := range lines {
-			assert.True(t, strings.HasSuffix(path, "_test.go") || strings.Contains(line, "Example:"), "%s: %s", path, line)
+			isExempt := strings.HasSuffix(path, "_test.go") || strings.Contains(line, "Example:")
+			assert.True(t, isExempt, "%s: %s", path, line)
 		}
 	}
 }
