@@ -12,10 +12,11 @@ import (
 	"github.com/vokara/cellindex/internal/cell/index"
 )
 
-// DescribeRestore returns the request that repeats restore.
+// DescribeRestore returns the request that repeats restore. Its dry_run means that the restore is only reserved.
 func DescribeRestore(restore index.UnfinishedRestore) *cellindexv1.RestoreBucketRequest {
 	return &cellindexv1.RestoreBucketRequest{
 		Account: restore.Account, Bucket: restore.Bucket, Time: timestamppb.New(restore.TargetTime),
+		DryRun: restore.IsReserved,
 	}
 }
 

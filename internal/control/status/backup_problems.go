@@ -75,6 +75,11 @@ func findGarbageProblems(cells []*CellView) []*cellindexv1.Problem {
 
 // DescribeStoppedRestore ends with the command that finishes restore.
 func DescribeStoppedRestore(regionID string, restore *cellindexv1.RestoreBucketRequest) string {
+	if restore.DryRun {
+		return fmt.Sprintf("an unfinished restore has changed nothing yet, but withholds the garbage of %s; "+
+			"unless it still runs, repeat it, which also ends it if it is refused: %s",
+			shell.QuoteWord(restore.Account+"/"+restore.Bucket), cellbackup.FormatRestoreCommand(regionID, restore))
+	}
 	return fmt.Sprintf("an unfinished restore has left %s with a mix of two states; restore a time that "+
 		"'cellindex backup status' shows if this command is refused: %s",
 		shell.QuoteWord(restore.Account+"/"+restore.Bucket), cellbackup.FormatRestoreCommand(regionID, restore))

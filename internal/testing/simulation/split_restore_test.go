@@ -65,7 +65,11 @@ func TestBucketIsRestoredAcrossASplitAndAMerge(t *testing.T) {
 
 // restoreFirstPartition leaves the restore as a directing node does that fails after its first step.
 func (p splitProbe) restoreFirstPartition(instant time.Time) {
-	first, request := p.operator.listPartitions()[0], p.newRestoreRequest(instant)
+	p.applyToFirstPartition(p.newRestoreRequest(instant))
+}
+
+func (p splitProbe) applyToFirstPartition(request *cellindexv1.RestoreBucketRequest) {
+	first := p.operator.listPartitions()[0]
 	leader := peerpb.NewCellBackupServiceClient(p.Connect(p.WaitForVoters(first.Cell)[0]))
 	_, err := leader.RestoreBucket(p.t.Context(), &peerpb.RestoreBucketInCellRequest{
 		RegionId: routing.MustParseMap(p.writer.client.Map()).RegionID(), CellId: uint32(first.Cell),

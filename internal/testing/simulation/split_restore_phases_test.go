@@ -1,0 +1,135 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// startSplitProbe returns a bucket with two partitions in separate cells, and the time of its state "old".
+func startSplitProbe(region *Region, window time.Duration) (p splitProbe, target time.Time) {
+	p = newSplitProbe(startRestoreProbe(region, window))
+	p.setRepairDelay(time.Hour)
+	p.operator.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
+	target = p.putBothKeys("old")
+	p.putBothKeys("new")
+	p.waitForBackup()
+	return p, target
+}
+
+func (p splitProbe) refuseUploadsOfLaterPartition() (accept func()) {
+	return p.applyToVoters(p.operator.listPartitions()[1].Cell, (*Machine).RefuseUploads)
+}
+
+func TestFailedCheckOfALaterPartitionChangesAndHoldsNothing(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p, target := startSplitProbe(region, time.Hour)
+		accept := p.refuseUploadsOfLaterPartition()
+		uncovered := p.putBothKeys("uncovered")
+		p.putBothKeys("newest")
+		result := make(chan error)
+		go func() { result <- p.restoreBucket(uncovered) }()
+		region.WaitUntil("the restore is reserved", reportsUnfinishedRestore)
+		_, err := p.writer.client.DeleteBucket(t.Context(),
+			&cellindexv1.DeleteBucketRequest{Account: bulkName, Bucket: bulkName})
+		require.ErrorContains(t, err, "unfinished restore")
+		require.ErrorContains(t, <-result, "not restorable")
+		p.requireBothKeys("newest")
+		require.Empty(t, p.listBlobs("restores", "*"))
+		p.waitForRestoreReport(uncovered, false)
+
+		accept()
+		require.NoError(t, p.restoreBucket(target))
+		require.Empty(t, p.listBlobs("restores", "*"))
+	})
+}
+
+func TestLaterPartitionKeepsTheWritesSinceTheFirstStepAcrossAnElection(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := newSplitProbe(startRestoreProbe(region, time.Hour))
+		p.operator.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
+		require.NoError(t, putKey(t.Context(), p.writer.client, "y"))
+		target := p.putBothKeys("old")
+		p.putBothKeys("new")
+		request := p.newRestoreRequest(target)
+		p.applyToFirstPartition(request)
+		_, err := p.writer.client.DeleteObject(t.Context(),
+			&cellindexv1.DeleteObjectRequest{Account: bulkName, Bucket: bulkName, Key: "y"})
+		require.NoError(t, err)
+		require.NoError(t, putKey(t.Context(), p.writer.client, "z-added"))
+		laterCell := p.operator.listPartitions()[1].Cell
+		region.FindMachine(region.WaitForCell(laterCell).Leader).Kill()
+
+		_, err = p.connectToBackups().RestoreBucket(t.Context(), request)
+		require.NoError(t, err)
+		p.requireBothKeys("old")
+		versions := p.readModel().Versions
+		require.Contains(t, versions, "z-added")
+		require.NotContains(t, versions, "y")
+	})
+}
+
+func TestRestoredRegionFinishesARestoreThatOnePartitionsBackupLacks(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p, target := startSplitProbe(region, time.Hour)
+		accept := p.refuseUploadsOfLaterPartition()
+		require.NoError(t, p.restoreBucket(target))
+		time.Sleep(backupDelay)
+		PowerOff(region.Machines...)
+		accept()
+		p.wipeRegion()
+		require.Len(t, p.restoreRegion().UnfinishedRestores, 1)
+		p.waitForRestoreReport(target, true)
+		p.reconnect()
+		p = newSplitProbe(p.restoreProbe)
+		p.operator.runOperation(cellindexv1.Operation_MERGE_BUCKET, "m")
+		require.Len(t, p.operator.listPartitions(), 2)
+
+		require.NoError(t, p.restoreBucket(target))
+		p.requireBothKeys("old")
+		p.waitForRestoreReport(target, false)
+	})
+}
+
+func TestRestoreThatARecoveryHasReopenedFinishesAfterTheWindow(t *testing.T) {
+	t.Parallel()
+	const window = 40 * time.Second
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p, target := startSplitProbe(region, window)
+		later := p.restoreProbe
+		later.source = p.operator.listPartitions()[1].Cell
+		survivor, others := later.stopFollower()
+		require.NoError(t, p.restoreBucket(target))
+		p.destroyAndRestart(others)
+		p.recoverCellFrom(later.source, survivor.Name)
+		p.waitForRestoreReport(target, true)
+		time.Sleep(window)
+		require.NotEmpty(t, p.listBlobs("restores", "*"))
+		require.NoError(t, p.restoreBucket(target))
+		p.requireBothKeys("old")
+	})
+}
+
+func TestMergeWithARecoveredPartitionKeepsTheLaterTimesRestorable(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p, _ := startSplitProbe(region, restoreWindow)
+		later := p.restoreProbe
+		later.source = p.operator.listPartitions()[1].Cell
+		survivor, others := later.stopFollower()
+		p.destroyAndRestart(others)
+		p.recoverCellFrom(later.source, survivor.Name)
+		time.Sleep(restoreWindow + backupDelay)
+		target := p.putBothKeys("recovered")
+		p.putBothKeys("merged")
+		p.operator.runOperation(cellindexv1.Operation_MERGE_BUCKET, "m")
+		require.NoError(t, p.restoreBucket(target))
+		p.requireBothKeys("recovered")
+	})
+}
