@@ -157,7 +157,7 @@ func (s blobStore) syncDirectories(names ...string) error {
 
 // openBlob fails with errOtherOwner unless location belongs to reader.
 func (s blobStore) openBlob(location string, reader owner) (*os.File, error) {
-	if err := s.checkOwner(location, reader); err != nil {
+	if err := s.checkReader(location, reader); err != nil {
 		return nil, err
 	}
 	return os.Open(s.getPath(blobsDirectory, location))
@@ -179,11 +179,18 @@ func (s blobStore) removeFile(directory, name string) error {
 	return nil
 }
 
-// freeBlob removes a blob and its label, or fails with errOtherOwner. The removal is durable after syncFreedBlobs.
+// freeBlob removes releaser from the owners of a blob, or fails with errOtherOwner. With the last owner it removes
+// the blob and its label, which is durable after syncFreedBlobs.
 // An absent file counts as freed only if this store has written location.
 func (s blobStore) freeBlob(location string, releaser owner) error {
-	if err := s.checkOwner(location, releaser); err != nil {
+	ownersMutex.Lock()
+	defer ownersMutex.Unlock()
+	remaining, err := s.listRemainingOwners(location, releaser)
+	if err != nil {
 		return err
+	}
+	if len(remaining) > 0 {
+		return s.replaceLabel(ownersDirectory, location, joinOwners(remaining))
 	}
 	hasOwnPrefix := locationPattern.FindStringSubmatch(location)[1] == s.locationPrefix
 	if !hasOwnPrefix && errors.Is(s.statBlob(location), fs.ErrNotExist) {

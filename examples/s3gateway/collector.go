@@ -149,11 +149,24 @@ func (c collector) resolveLabels(ctx context.Context, labels labelsByName) (err 
 }
 
 func (c collector) resolveLabel(ctx context.Context, name string, unresolved label) error {
+	for _, current := range unresolved.listOwners() {
+		if isResolved, err := c.resolveOwner(ctx, name, current); !isResolved {
+			return err
+		}
+	}
+	return c.blobs.removeFile(unresolvedDirectory, name)
+}
+
+func (l label) newResolveRequest(location string) *cellindexv1.ResolveLocationRequest {
+	return &cellindexv1.ResolveLocationRequest{
+		Account: l.Account, Bucket: l.Bucket, BucketId: l.BucketID, Key: l.Key,
+		Location: []byte(location), WriteDeadline: l.CommitDeadline, HistoryId: l.HistoryID,
+	}
+}
+
+func (c collector) resolveOwner(ctx context.Context, name string, unresolved label) (isResolved bool, _ error) {
 	location, _, followsRecovery := strings.Cut(name, historySeparator)
-	response, err := c.index.ResolveLocation(ctx, &cellindexv1.ResolveLocationRequest{
-		Account: unresolved.Account, Bucket: unresolved.Bucket, BucketId: unresolved.BucketID, Key: unresolved.Key,
-		Location: []byte(location), WriteDeadline: unresolved.CommitDeadline, HistoryId: unresolved.HistoryID,
-	})
+	response, err := c.index.ResolveLocation(ctx, unresolved.newResolveRequest(location))
 	// The index has rejected the write for the same reason, before the log.
 	hasInvalidKey := errors.Is(err, cellindexv1.Error_KEY_TOO_LONG)
 	isUnreferenced := response.GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED
@@ -165,15 +178,15 @@ func (c collector) resolveLabel(ctx context.Context, name string, unresolved lab
 		c.blobs.discardIncoming(location) // A stalled write must not publish it later.
 		err := c.blobs.freeBlob(location, unresolved.owner)
 		if err != nil && !errors.Is(err, errOtherOwner) && !errors.Is(err, errForeignLocation) {
-			return err
+			return false, err
 		}
 		if err := c.blobs.syncFreedBlobs(); err != nil {
-			return err
+			return false, err
 		}
 	case followsRecovery && errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET):
 		slog.Warn("keeping a blob whose bucket the index does not have", "location", location, "error", err)
 	case err != nil || response.State == cellindexv1.ResolveLocationResponse_PENDING:
-		return err
+		return false, err
 	}
-	return c.blobs.removeFile(unresolvedDirectory, name)
+	return true, nil
 }

@@ -190,7 +190,7 @@ func TestGarbageRecordFreesOnlyABlobOfItsOwner(t *testing.T) {
 func TestUnresolvedLabelOfAFormerOwnerFreesNothing(t *testing.T) {
 	store := requireResult(openBlobStore(t.TempDir()))(t)
 	location := writeLabelledBlob(t, store, "former")
-	require.NoError(t, store.relabelBlob(location, label{owner: testOwner}))
+	require.NoError(t, store.replaceLabel(ownersDirectory, location, label{owner: testOwner}))
 	c := collector{&fakeIndex{}, store}
 	require.NoError(t, c.resolveLabels(t.Context(), c.readLabels(unresolvedDirectory)[2]))
 	require.NoError(t, store.statBlob(location))

@@ -142,13 +142,16 @@ func (s blobStore) markLabelUnresolved(location string, buckets historyIDsByBuck
 		}
 		return nil
 	}
-	for _, newID := range buckets[formatHistoryName(stored.owner)] {
-		if newID == stored.HistoryID {
-			continue
-		}
-		err := s.linkFile(ownersDirectory, location, unresolvedDirectory, fmt.Sprint(location, historySeparator, newID))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+	for _, current := range stored.listOwners() {
+		for _, newID := range buckets[formatHistoryName(current.owner)] {
+			if newID == current.HistoryID {
+				continue
+			}
+			name := fmt.Sprint(location, historySeparator, newID)
+			err := s.linkFile(ownersDirectory, location, unresolvedDirectory, name)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
 		}
 	}
 	return nil

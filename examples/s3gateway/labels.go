@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
+	"sync"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -17,7 +19,7 @@ var (
 	errUnknownOwner = errors.New("garbage record names no owner")
 )
 
-// owner is the only key that may read or free a location. It has no bucket ID, which a read does not
+// owner is a key that may read and release a location. It has no bucket ID, which a read does not
 // return, and which changes when a bucket is imported under its own name.
 type owner struct{ Account, Bucket, Key string }
 
@@ -27,31 +29,77 @@ type label struct {
 	BucketID       string
 	CommitDeadline int64
 	HistoryID      uint64
+	// CoOwners are further keys that reference the blob, as after an import. They have no CoOwners themselves.
+	CoOwners []label `json:",omitempty"`
+	// IsInferred marks the label of an older blob, which labelOlderBlobs may not have completed.
+	IsInferred bool `json:",omitempty"`
+}
+
+// ownersMutex serializes the changes of existing labels in ownersDirectory.
+var ownersMutex sync.Mutex
+
+// listOwners returns a label for each owner.
+func (l label) listOwners() []label {
+	coOwners := l.CoOwners
+	l.CoOwners = nil
+	return append([]label{l}, coOwners...)
+}
+
+// joinOwners reverses listOwners. owners must not be empty.
+func joinOwners(owners []label) label {
+	joined := owners[0]
+	joined.CoOwners = owners[1:]
+	return joined
+}
+
+// matchesLabel lets an empty Key, as in a garbage record of data format 1, match every key of its bucket.
+func (o owner) matchesLabel(stored label) bool {
+	return stored.owner == owner{o.Account, o.Bucket, cmp.Or(o.Key, stored.Key)}
 }
 
 // newLabel returns the label for a write that starts after the index has returned bucket.
 func newLabel(writer owner, bucket *cellindexv1.GetBucketResponse) label {
-	return label{writer, bucket.Bucket.BucketId, bucket.SpanTime + int64(callTimeout), bucket.HistoryId}
+	return label{
+		owner: writer, BucketID: bucket.Bucket.BucketId,
+		CommitDeadline: bucket.SpanTime + int64(callTimeout), HistoryID: bucket.HistoryId,
+	}
 }
 
-// checkOwner passes a blob without a label, as written before ownersDirectory existed.
-// An empty actual.Key, as in a garbage record of data format 1, matches every key of its bucket.
-func (s blobStore) checkOwner(location string, actual owner) error {
+// readOwners returns none for a blob without a label, as written before ownersDirectory existed.
+func (s blobStore) readOwners(location string) ([]label, error) {
 	if !locationPattern.MatchString(location) {
-		return fmt.Errorf("%q: %w", location, errForeignLocation)
+		return nil, fmt.Errorf("%q: %w", location, errForeignLocation)
 	}
-	expected, err := s.readLabel(ownersDirectory, location)
-	switch {
+	switch stored, err := s.readLabel(ownersDirectory, location); {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil
+		return nil, nil
 	case err != nil:
-		return err
-	case actual == owner{}:
-		return fmt.Errorf("%q: %w", location, errUnknownOwner)
-	case expected.owner != owner{actual.Account, actual.Bucket, cmp.Or(actual.Key, expected.Key)}:
-		return fmt.Errorf("%q: %w", location, errOtherOwner)
+		return nil, err
 	default:
-		return nil
+		return stored.listOwners(), nil
+	}
+}
+
+// checkReader lets every key read a blob whose write has left no label.
+func (s blobStore) checkReader(location string, reader owner) error {
+	owners, err := s.readOwners(location)
+	if err != nil || isOlderBlob(owners) || slices.ContainsFunc(owners, reader.matchesLabel) {
+		return err
+	}
+	return fmt.Errorf("%q: %w", location, errOtherOwner)
+}
+
+// listRemainingOwners returns the owners of location other than releaser, which must be exactly one of them.
+func (s blobStore) listRemainingOwners(location string, releaser owner) ([]label, error) {
+	owners, err := s.readOwners(location)
+	remaining := slices.DeleteFunc(slices.Clone(owners), releaser.matchesLabel)
+	switch matchCount := len(owners) - len(remaining); {
+	case err != nil || len(owners) == 0 || matchCount == 1:
+		return remaining, err
+	case releaser == owner{} || matchCount > 1:
+		return nil, fmt.Errorf("%q: %w", location, errUnknownOwner)
+	default:
+		return nil, fmt.Errorf("%q: %w", location, errOtherOwner)
 	}
 }
 

@@ -56,7 +56,7 @@ func main() {
 	flag.DurationVar(&selected.collectInterval, "collect-interval", time.Minute, "time between garbage collections")
 	flag.DurationVar(&selected.lifecycleDay, "lifecycle-day", fullDay,
 		"length of a day in lifecycle rules; a shorter one deletes objects early, and is only for tests")
-	flag.Func("relabel", "before serving, give `ACCOUNT/BUCKET` the bytes that it references; repeatable",
+	flag.Func("relabel", "before serving, let `ACCOUNT/BUCKET` share the bytes that it references; repeatable",
 		func(address string) error {
 			selected.relabelledBuckets = append(selected.relabelledBuckets, address)
 			return nil
@@ -117,6 +117,7 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serveS3(ctx, selected, g, reportAddress) })
 	group.Go(func() error { g.runLifecycle(ctx, selected.lifecycleDay); return nil })
+	g.waitForLabels(ctx, selected.collectInterval)
 	collector{index, blobs}.run(ctx, selected.collectInterval)
 	return group.Wait()
 }

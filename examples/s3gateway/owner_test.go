@@ -86,8 +86,8 @@ func TestRelabelGivesBlobsToAnImportedBucket(t *testing.T) {
 	require.Equal(t, "InvalidObjectState", h.getObjectErrorCode("copy", "small"))
 
 	h.startGateway(testAccount + "/copy")
-	for key := range contents {
-		require.Equal(t, "InvalidObjectState", h.getObjectErrorCode(*testBucket, key))
+	for key, expected := range contents {
+		require.Equal(t, expected, requireResult(h.readObject(key, s3.GetObjectInput{}))(t))
 	}
 	h.emptyBucket()
 	h.waitUntilGarbageIsAcknowledged(index, *testBucket)
@@ -97,6 +97,19 @@ func TestRelabelGivesBlobsToAnImportedBucket(t *testing.T) {
 		require.Equal(t, expected, string(requireResult(io.ReadAll(output.Body))(t)))
 		h.deleteFromBucket("copy", key)
 	}
+	h.waitUntilBlobCount(0)
+}
+
+func TestDeletionOfAnImportedCopyKeepsTheBytesOfItsSource(t *testing.T) {
+	h := startHarness(t)
+	requireResult(h.putObject("k", "abc", s3.PutObjectInput{}))(t)
+	h.runCLI("bucket", "export", testAccount+"/"+*testBucket, h.getPath("export"))
+	h.runCLI("bucket", "import", testAccount+"/copy", h.getPath("export"), "--accept-unverified-locations")
+	h.startGateway(testAccount+"/copy", testAccount+"/copy")
+	h.deleteFromBucket("copy", "k")
+	h.waitUntilGarbageIsAcknowledged(h.connectToIndex(), "copy")
+	require.Equal(t, "abc", requireResult(h.readObject("k", s3.GetObjectInput{}))(t))
+	h.deleteFromBucket(*testBucket, "k")
 	h.waitUntilBlobCount(0)
 }
 
@@ -117,8 +130,17 @@ func TestDirectoryWithoutOwnersIsServedAndCollected(t *testing.T) {
 		require.NoError(t, os.WriteFile(h.getPath("objects/"+path), []byte(content), 0o600))
 	}
 	h.runCLI("object", "put", testAccount+"/"+*testBucket+"/k", "--size", "3", "--location", committed)
+	h.runCLI("bucket", "create", testAccount+"/sharing")
+	for _, key := range []string{"deleted", "kept"} {
+		h.runCLI("object", "put", testAccount+"/sharing/"+key, "--size", "3", "--location", committed)
+	}
+	h.runCLI("object", "delete", testAccount+"/sharing/deleted")
 
 	h.startGateway()
+	h.waitUntilGarbageIsAcknowledged(index, "sharing")
+	require.Equal(t, noError, h.getObjectErrorCode("sharing", "kept"))
+	h.deleteFromBucket("sharing", "kept")
+	h.waitUntilGarbageIsAcknowledged(index, "sharing")
 	require.Equal(t, "abc", requireResult(h.readObject("k", s3.GetObjectInput{}))(t))
 	h.deleteFromBucket(*testBucket, "k")
 	h.waitUntilBlobCount(0)

@@ -6,19 +6,30 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"strings"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-// relabelBucket makes each key of the bucket at address the owner of the blobs that its versions reference.
+// relabelBucket adds each key of the bucket at address to the owners of the blobs that its versions reference.
 // It is idempotent, and must not run beside the collector.
 func (g *gateway) relabelBucket(ctx context.Context, address string) error {
 	account, bucket, hasBucket := strings.Cut(address, "/")
 	if !hasBucket {
 		return errors.New("expected ACCOUNT/BUCKET")
 	}
-	current, err := g.index.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: account, Bucket: bucket})
+	return g.visitLocations(ctx, account, bucket, func(location string, added label) error {
+		return g.relabelBlob(ctx, location, added)
+	})
+}
+
+// locationVisitor receives a location, and a label for the key that references it.
+type locationVisitor func(location string, referrer label) error
+
+// visitLocations calls visit for each location of each version of a bucket.
+func (g *gateway) visitLocations(ctx context.Context, account, bucket string, visit locationVisitor) error {
+	current, err := callPaced(ctx, g.index.GetBucket, &cellindexv1.GetBucketRequest{Account: account, Bucket: bucket})
 	if err != nil {
 		return err
 	}
@@ -36,7 +47,7 @@ func (g *gateway) relabelBucket(ctx context.Context, address string) error {
 				continue
 			}
 			relabelled.Key = version.Key
-			if err := g.relabelVersion(ctx, relabelled, version.VersionId); err != nil {
+			if err := g.visitVersion(ctx, relabelled, version.VersionId, visit); err != nil {
 				return fmt.Errorf("version %q of key %q: %w", version.VersionId, version.Key, err)
 			}
 		}
@@ -47,12 +58,20 @@ func (g *gateway) relabelBucket(ctx context.Context, address string) error {
 	}
 }
 
-func (g *gateway) relabelVersion(ctx context.Context, relabelled label, versionID string) error {
+// deletionReasons mean that a listed version is gone.
+var deletionReasons = []cellindexv1.Error_Reason{
+	cellindexv1.Error_NO_SUCH_KEY, cellindexv1.Error_NO_SUCH_VERSION, cellindexv1.Error_METHOD_NOT_ALLOWED,
+}
+
+func (g *gateway) visitVersion(ctx context.Context, relabelled label, versionID string, visit locationVisitor) error {
 	request := &cellindexv1.GetObjectRequest{
 		Account: relabelled.Account, Bucket: relabelled.Bucket, Key: relabelled.Key, VersionId: versionID,
 	}
 	for {
-		response, err := g.index.GetObject(ctx, request)
+		response, err := callPaced(ctx, g.index.GetObject, request)
+		if slices.Contains(deletionReasons, cellindexv1.AsError(err).GetReason()) {
+			return nil
+		}
 		if err != nil {
 			return err
 		}
@@ -61,7 +80,7 @@ func (g *gateway) relabelVersion(ctx context.Context, relabelled label, versionI
 			location = response.Parts[0].Location
 		}
 		if len(location) > 0 {
-			if err := g.blobs.relabelBlob(string(location), relabelled); err != nil {
+			if err := visit(string(location), relabelled); err != nil {
 				return err
 			}
 		}
@@ -73,18 +92,45 @@ func (g *gateway) relabelVersion(ctx context.Context, relabelled label, versionI
 }
 
 // relabelBlob skips a location that is not in the store, whose download fails in any case.
-func (s blobStore) relabelBlob(location string, relabelled label) error {
-	err := s.statBlob(location)
+func (g *gateway) relabelBlob(ctx context.Context, location string, added label) error {
+	err := g.blobs.statBlob(location)
 	if errors.Is(err, errForeignLocation) || errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("a location is not in --data-dir", "key", relabelled.Key, "location", location)
+		slog.Warn("a location is not in --data-dir", "key", added.Key, "location", location)
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	stored, err := s.readLabel(ownersDirectory, location)
-	if err == nil && stored.owner == relabelled.owner && stored.BucketID == relabelled.BucketID {
-		return nil
+	owners, err := g.blobs.readOwners(location)
+	if err != nil || slices.ContainsFunc(owners, added.hasSameOwner) {
+		return err
 	}
-	return s.replaceLabel(ownersDirectory, location, relabelled)
+	// The label of an older blob must stay open to the owners that labelOlderBlobs has yet to find.
+	added.IsInferred = isOlderBlob(owners)
+	kept := []label{added}
+	for _, earlier := range owners {
+		if isLost, err := g.hasLostReference(ctx, location, earlier); err != nil {
+			return err
+		} else if !isLost && earlier.owner != added.owner {
+			kept = append(kept, earlier)
+		}
+	}
+	return g.blobs.replaceLabel(ownersDirectory, location, joinOwners(kept))
+}
+
+func (l label) hasSameOwner(other label) bool {
+	return l.owner == other.owner && l.BucketID == other.BucketID
+}
+
+// hasLostReference reports whether the index will never release location for earlier, as after a recovery.
+func (g *gateway) hasLostReference(ctx context.Context, location string, earlier label) (bool, error) {
+	response, err := callPaced(ctx, g.index.ResolveLocation, earlier.newResolveRequest(location))
+	switch {
+	case errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET):
+		return true, nil
+	case cellindexv1.AsError(err).GetOutcome() == cellindexv1.Error_REJECTED &&
+		!errors.Is(err, cellindexv1.Error_RATE_LIMITED):
+		return false, nil // As in a standby. Missing evidence keeps the owner.
+	}
+	return response.GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED, err
 }
