@@ -24,7 +24,7 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 	}
 	acceptingNodes := subtract(r.listAcceptingDataNodes(), r.failedDiskNodes)
 	isPlaceable := func(pending *cellindexv1.RoutingCell) bool {
-		return len(subtract(pending.Nodes, acceptingNodes)) == 0 && !r.isPartlyCreated(pending)
+		return len(subtract(pending.Nodes, acceptingNodes)) == 0 && r.canCreate(pending)
 	}
 	// The map carries NextCellId, and an ID is used only once no recovered control cell can reuse it.
 	if r.mapQuorumErr != nil {
@@ -45,6 +45,7 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 		}
 		if err := r.createDataCell(ctx, planned); err != nil {
 			r.blockReasons[planned.ID.String()] = []string{err.Error()}
+			r.failedCreation = creationAttempt{planned.ID, r.listBootIDs(planned.Nodes)}
 			r.failedDiskNodes = union(r.failedDiskNodes, r.findFailedDisks(ctx, planned.Nodes))
 			break
 		}
@@ -55,15 +56,31 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 	})
 }
 
-// isPartlyCreated reports whether only some nodes of pending have a replica. Any other
-// can have lost one that has voted, so it must not receive the same replica ID.
-func (r *resizer) isPartlyCreated(pending *cellindexv1.RoutingCell) bool {
+// creationAttempt names the processes that were ordered to create the replicas of a cell.
+type creationAttempt struct {
+	cell    routing.CellID
+	bootIDs []uint64
+}
+
+func (r *region) listBootIDs(nodes []string) (bootIDs []uint64) {
+	for _, node := range nodes {
+		bootIDs = append(bootIDs, r.reports[node].GetProcess().GetBootId())
+	}
+	return bootIDs
+}
+
+// canCreate is false if only some nodes of pending have a replica. Any other can have lost one that has voted, so
+// it must not receive the same replica ID. The processes of a failed attempt would remember such a replica.
+func (r *resizer) canCreate(pending *cellindexv1.RoutingCell) bool {
 	hasReplica := func(node string) bool {
 		return slices.ContainsFunc(r.reports[node].GetReplicas(),
 			func(hosted *peerpb.ReplicaReport) bool { return hosted.CellId == pending.Id })
 	}
 	lacksReplica := func(node string) bool { return !hasReplica(node) }
-	return slices.ContainsFunc(pending.Nodes, hasReplica) && slices.ContainsFunc(pending.Nodes, lacksReplica)
+	isRepetition := r.failedCreation.cell == routing.CellID(pending.Id) &&
+		slices.Equal(r.failedCreation.bootIDs, r.listBootIDs(pending.Nodes))
+	return isRepetition || !slices.ContainsFunc(pending.Nodes, hasReplica) ||
+		!slices.ContainsFunc(pending.Nodes, lacksReplica)
 }
 
 // replanPendingCells chooses other nodes for the cells that are not placeable any

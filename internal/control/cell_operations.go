@@ -28,6 +28,8 @@ type resizer struct {
 	blockReasons blockReasons
 	// failedDiskNodes are the sorted nodes that the pending cells avoid.
 	failedDiskNodes []string
+	// failedCreation is this leader's last attempt to create a cell, if that has failed.
+	failedCreation creationAttempt
 }
 
 // resizeCells takes the next steps of the running addition or removal.

@@ -36,3 +36,5 @@ copies. An order that meets a concurrent change waits for the next round. A cell
 ignores the expected descriptor.
 
 **Tests.** `TestAnyOrderInvalidatesThoseOfAnEarlierDescriptor`, `TestGuardWithFormerMembersLostDisksAndPausedLeaders`.
+The latter's history of a paused drain first passed on cc5e1e73, because the next leader completed the drain. With that leader cut
+off from the cell until the drain is canceled, that history alone fails there with 5 of 8 seeds.

@@ -88,8 +88,16 @@ func (h *guardHistory) pauseLeaderDuringDrain() {
 	stopRequesting := h.drainNode(drained)
 	held := pause.WaitUntilPaused()
 	stopRequesting()
+	// The next leader must not complete the drain, which would invalidate the held order.
+	heal := h.Partition(ListHosts(h.ControlMachines()...), ListHosts(voters...))
 	h.setPaused(true)
 	h.releaseNodes(cellindexv1.Operation_DRAIN, ListHosts(drained), "")
+	heal()
+	h.WaitUntil("the voters are healthy", func(region *cellindexv1.RegionStatus) bool {
+		return !slices.ContainsFunc(region.Cells, func(cell *cellindexv1.CellStatus) bool {
+			return !hasOnlyHealthyVoters(cell, len(voters))
+		})
+	})
 
 	candidates := []*Machine{chooseRandomElement(h.Random, h.DataMachines())}
 	for _, request := range held {
@@ -103,7 +111,9 @@ func (h *guardHistory) pauseLeaderDuringDrain() {
 	for _, candidate := range candidates {
 		h.requestPermit(candidate)
 	}
-	h.sleepUpTo(2 * time.Second)
+	// A silent node delays the rounds in which the next leader would add the permit of a new member.
+	PowerOff(h.listPermittedMachines(candidates[1:])...)
+	h.sleepUpTo(4 * time.Second)
 	pause.Resume()
 	time.Sleep(2 * resumedCallTimeout)
 	h.stopPermittedNodes(nil)
@@ -192,6 +202,14 @@ func (h *guardHistory) requestPermit(machine *Machine) {
 	if err == nil {
 		h.permits = append(h.permits, request)
 	}
+}
+
+func (h *guardHistory) listPermittedMachines(machines []*Machine) []*Machine {
+	return slices.DeleteFunc(slices.Clone(machines), func(machine *Machine) bool {
+		return !slices.ContainsFunc(h.permits, func(permit *cellindexv1.StartOperationRequest) bool {
+			return permit.Selector.Nodes[0] == machine.Name
+		})
+	})
 }
 
 func (h *guardHistory) recordDescriptors() {
