@@ -105,6 +105,10 @@ func (r *replicator) recordHandover(
 	if state.Standby != nil {
 		return nil
 	}
+	if state.Revision == nil {
+		return fmt.Errorf("%w: %s cannot record its demotion before protocol version 6. Upgrade that region first",
+			ErrRefused, r.nameBucketIn(region))
+	}
 	_, err := region.RecordHandover(ctx, &cellindexv1.RecordHandoverRequest{
 		Account: r.Account, Bucket: r.Bucket, DemotionCount: state.DemotionCount + 1, HistoryIds: historyIDs,
 	})

@@ -46,7 +46,7 @@ func (r *replicator) beginAttempt(ctx context.Context) (isComplete bool, _ error
 		return false, err
 	}
 	if r.Mode == CutOver && r.isCutOver(pair) {
-		return true, r.confirmCutover(pair)
+		return true, r.confirmCutover(ctx, pair)
 	}
 	if err := r.checkSourceRole(pair.source); err != nil {
 		return false, err

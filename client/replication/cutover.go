@@ -20,13 +20,21 @@ func (r *replicator) isCutOver(pair bucketPair) bool {
 }
 
 // confirmCutover requires isCutOver.
-func (r *replicator) confirmCutover(pair bucketPair) error {
+func (r *replicator) confirmCutover(ctx context.Context, pair bucketPair) error {
 	if err := r.checkDestinationID(pair); err != nil {
 		return err
 	}
 	if pair.source.Standby.EarlierGarbage == cellindexv1.BucketStandby_WITHHOLD {
 		return fmt.Errorf("%w: %s was promoted before the cutover had copied the last writes, which only the source "+
 			"can have. A replication in the other direction deletes them", ErrRefused, r.nameDestination())
+	}
+	historyIDs, err := r.fetchHistoryIDs(ctx, r.Destination)
+	if err != nil {
+		return err
+	}
+	if !containsAll(decodeCheckpoint(pair.source.Standby).SourceHistoryIDs, historyIDs) {
+		return fmt.Errorf("%w: %s owns the bucket, but a recovery can have lost versions that the source still has. "+
+			"A replication in the other direction names the first", ErrRefused, r.nameDestination())
 	}
 	r.recordPromotion()
 	return nil

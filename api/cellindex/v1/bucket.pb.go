@@ -78,7 +78,8 @@ const (
 	BucketStandby_DROP BucketStandby_EarlierGarbage = 0
 	// FetchGarbage skips the bucket, until another value or a promotion.
 	BucketStandby_WITHHOLD BucketStandby_EarlierGarbage = 1
-	// They are delivered. The new owner must have every change of this bucket.
+	// They are delivered. The new owner must have every change of this bucket. With this value or WITHHOLD, an
+	// abort frees the parts of its upload, so set DROP before the first write to the standby.
 	BucketStandby_DELIVER BucketStandby_EarlierGarbage = 2
 )
 
@@ -293,7 +294,7 @@ type BucketStandby struct {
 	WriterId uint64 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
 	// Names the owner, in up to 256 bytes.
 	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	// Up to 1 MiB in which the writer records its progress.
+	// Up to 2 MiB in which the writer records its progress.
 	Checkpoint     []byte                       `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	EarlierGarbage BucketStandby_EarlierGarbage `protobuf:"varint,4,opt,name=earlier_garbage,json=earlierGarbage,proto3,enum=cellindex.v1.BucketStandby_EarlierGarbage" json:"earlier_garbage,omitempty"`
 	unknownFields  protoimpl.UnknownFields

@@ -256,7 +256,8 @@ type PutBucketStandbyRequest struct {
 	// Object Lock stays enabled, and a bucket never returns to UNVERSIONED.
 	Configuration *BucketConfiguration `protobuf:"bytes,8,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// If set, the call also fails unless this is GetBucketStandbyResponse.revision. Unlike a writer_id, that never
-	// repeats, so set it in each call that depends on an earlier read of the role or the checkpoint.
+	// repeats, so set it in each call that depends on an earlier read of the role or the checkpoint. A demotion
+	// with a checkpoint requires it, except that of an empty, unsplit bucket with DROP.
 	IfRevision    *uint64 `protobuf:"varint,9,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -172,6 +172,10 @@ func (b *bucketWriter) recordVersionChanges(key string, changes []versionChange)
 }
 
 func (b *bucketWriter) recordVersionChange(key string, change *versionChange) {
+	// A restore can lower the write ID, and a PutVersion of the result would then be superseded.
+	if change.before != nil && change.after != nil && change.after.writeID() < change.before.writeID() {
+		b.recordVersionChange(key, &versionChange{cause: change.cause, before: change.before})
+	}
 	kind, described := cellindexv1.Change_PUT, change.after
 	switch before := change.before; {
 	case described == nil:

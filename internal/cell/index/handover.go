@@ -150,3 +150,26 @@ func (r *bucketRecord) checkNoLostDemotion(check demotionCheck) error {
 		"can own its locations: replicate from that region with --overwrite, or %s if no other owns them",
 		r.name, remedy)
 }
+
+// checkDemotionHasRevision stops a replicator of protocol version 5, which records no handover, before it demotes
+// an owner that can have versions. Such a request has a checkpoint.
+func (b *bucketWriter) checkDemotionHasRevision(request *cellindexv1.PutBucketStandbyRequest) error {
+	isEmpty := b.usage.countVersions() == 0 && !b.isPartial() &&
+		request.Standby.GetEarlierGarbage() == cellindexv1.BucketStandby_DROP
+	if b.protocolVersion < roleProtocolVersion || b.isStandby() || isEmpty || request.IfRevision != nil ||
+		len(request.Standby.GetCheckpoint()) == 0 {
+		return nil
+	}
+	return newInvalidArgument("if_revision is absent, expected it in the demotion of bucket %q, after RecordHandover. "+
+		"Upgrade the program that replicates it", b.name)
+}
+
+// checkMergeKeepsRole takes the scope of the merged span. A merge of two histories begins a new one, which the
+// handover of an unfinished cutover does not list.
+func (b *bucketReader) checkMergeKeepsRole(scope Scope) error {
+	if b.exists && b.demotionCount < scope.findDemotionCheck(b).minDemotionCount {
+		return newUnavailable("bucket %q has a handover without a demotion, and a partition that has been recovered: "+
+			"finish its cutover first", b.name)
+	}
+	return nil
+}

@@ -171,3 +171,16 @@ func TestUnlistedAccountsCoverEachLaterRecoveryUntilItsConfirmation(t *testing.T
 		require.True(t, isStopped(account, handovers.Epoch))
 	}
 }
+
+func TestReplicatorWithoutRevisionsDemotesOnlyAnEmptyBucket(t *testing.T) {
+	f, demotion := newFixture(t), newDemotion()
+	demotion.Standby.Checkpoint = []byte("{}")
+	f.executeRequest(demotion)
+	f.executeRequest(newPromotion())
+	f.putObject("k", "A")
+	f.requireRejection(pb.Error_INVALID_ARGUMENT, demotion)
+	demotion.IfRevision = new(f.getStandby().GetRevision() - 1)
+	f.requireRejection(pb.Error_PRECONDITION_FAILED, demotion)
+	demotion.IfRevision = f.getStandby().Revision
+	f.executeRequest(demotion)
+}

@@ -36,6 +36,9 @@ func (e *Evaluator) MergePartitions(
 	if err := cmp.Or(lower.checkIsMergeable(&scope), upper.checkIsMergeable(&scope)); err != nil {
 		return err
 	}
+	if err := lower.checkMergeKeepsRole(scope); err != nil {
+		return err
+	}
 	if !lower.isMergeableWith(upper.sharedFields) || lower.isUnpublished || lower.isClosed {
 		return newUnavailable("a change of bucket %q has not yet reached all its partitions", lower.name)
 	}

@@ -22,7 +22,7 @@ const (
 	roleProtocolVersion = peerpb.ProtocolV6
 
 	maxStandbySourceSize = 256
-	maxCheckpointSize    = 1 << 20
+	maxCheckpointSize    = 2 << 20
 
 	// unownedGeneration is above that of every bucket.
 	unownedGeneration = math.MaxUint64
@@ -253,7 +253,7 @@ func (b *bucketWriter) putBucketStandby(request *cellindexv1.PutBucketStandbyReq
 		return nil, cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
 			"bucket %q has writer_id %d, but if_writer_id is %d", b.name, writerID, request.IfWriterId)
 	}
-	if err := b.checkRoleRevision(request.IfRevision); err != nil {
+	if err := cmp.Or(b.checkRoleRevision(request.IfRevision), b.checkDemotionHasRevision(request)); err != nil {
 		return nil, err
 	}
 	if demotionCount != b.demotionCount {

@@ -83,13 +83,17 @@ func (p regionPair) catchUp() {
 	p.requireEqualBuckets()
 }
 
-func (p regionPair) callSource(body pb.RequestBody) *pb.Response {
-	p.t.Helper()
+func (p regionPair) trySource(body pb.RequestBody) (*pb.Response, error) {
 	message := body.ProtoReflect()
 	for field, name := range map[protoreflect.Name]string{"account": p.Account, "bucket": p.Bucket} {
 		message.Set(message.Descriptor().Fields().ByName(field), protoreflect.ValueOfString(name))
 	}
-	response, err := p.Source.Do(p.t.Context(), body.Envelope())
+	return p.Source.Do(p.t.Context(), body.Envelope())
+}
+
+func (p regionPair) callSource(body pb.RequestBody) *pb.Response {
+	p.t.Helper()
+	response, err := p.trySource(body)
 	require.NoError(p.t, err)
 	return response
 }

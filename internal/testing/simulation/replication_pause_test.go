@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,50 +12,70 @@ import (
 	"github.com/vokara/cellindex/client/replication"
 )
 
-// pausedCommand is a command that stops after the reply to one of its calls.
+// pausedCommand is a command that stops after the reply to each of its calls.
 type pausedCommand struct {
-	// isPaused is false if the command has ended before that call.
+	// isPaused is false once the command has ended with err.
 	isPaused bool
-	resumed  chan struct{}
-	result   chan error
+	err      error
+	cancel   context.CancelFunc
+	// A call sends a channel to replies, and continues once that is closed.
+	replies chan chan struct{}
+	resume  func()
+	result  chan error
 }
 
 // startPaused returns once command has ended, or isPause has returned true after one of its calls.
 func startPaused(t *testing.T, isPause func() bool, command func(context.Context) error) *pausedCommand {
-	c, paused := &pausedCommand{resumed: make(chan struct{}), result: make(chan error, 1)}, make(chan bool, 2)
-	var hasPaused atomic.Bool
-	ctx := pb.WithTrace(t.Context(), pb.Trace{Observe: func(pb.CellTiming) {
-		if !hasPaused.Load() && isPause() && !hasPaused.Swap(true) {
-			paused <- true
-			select {
-			case <-c.resumed:
-			case <-t.Context().Done():
-			}
+	ctx, cancel := context.WithCancel(t.Context())
+	c := &pausedCommand{isPaused: true, cancel: cancel, replies: make(chan chan struct{}), result: make(chan error, 1)}
+	traced := pb.WithTrace(ctx, pb.Trace{Observe: func(pb.CellTiming) {
+		resumed := make(chan struct{})
+		select {
+		case c.replies <- resumed:
+		case <-ctx.Done():
+		}
+		select {
+		case <-resumed:
+		case <-ctx.Done():
 		}
 	}})
-	go func() {
-		c.result <- command(ctx)
-		paused <- false
-	}()
-	c.isPaused = <-paused
+	c.resume = func() { go func() { c.result <- command(traced) }() }
+	c.runUntil(isPause)
 	return c
 }
 
+func (c *pausedCommand) runUntil(isPause func() bool) {
+	for c.isPaused {
+		c.resume()
+		select {
+		case resumed := <-c.replies:
+			if c.resume = func() { close(resumed) }; isPause() {
+				return
+			}
+		case c.err = <-c.result:
+			c.isPaused = false
+			c.cancel()
+		}
+	}
+}
+
 func (c *pausedCommand) finish() error {
-	close(c.resumed)
-	return <-c.result
+	c.runUntil(func() bool { return false })
+	return c.err
 }
 
 func pauseAfterCalls(callCount int) func() bool {
-	var observedCount atomic.Int64
-	return func() bool { return observedCount.Add(1) == int64(callCount) }
+	return func() bool {
+		callCount--
+		return callCount == 0
+	}
 }
 
 func (p regionPair) startPaused(mode replication.Mode, isPause func() bool) *pausedCommand {
 	return startPaused(p.t, isPause, func(ctx context.Context) error { return p.run(ctx, mode) })
 }
 
-// fetchSourceState returns nil for an absent bucket. Any goroutine may call it.
+// fetchSourceState returns nil for an absent bucket.
 func (p regionPair) fetchSourceState() *pb.GetBucketStandbyResponse {
 	state, _ := p.Source.GetBucketStandby(p.t.Context(),
 		&pb.GetBucketStandbyRequest{Account: p.Account, Bucket: p.Bucket})
@@ -75,14 +94,19 @@ func (p regionPair) deleteSource(ctx context.Context) error {
 }
 
 // runAtEachCall gives each call of test a new bucket with one object, until its command ends without a pause.
-func runAtEachCall(t *testing.T, test func(p regionPair, isPause func() bool) *pausedCommand) {
+func runAtEachCall(t *testing.T, test func(p regionPair, isPause func() bool)) {
 	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
 		for callCount := 1; ; callCount++ {
 			t.Logf("pausing after call %d", callCount)
 			p.Bucket = fmt.Sprint("bucket-", callCount)
 			p.callSource(&pb.CreateBucketRequest{})
 			p.putLocation("k", "A")
-			if !test(p, pauseAfterCalls(callCount)).isPaused {
+			isPause, hasPaused := pauseAfterCalls(callCount), false
+			test(p, func() bool {
+				hasPaused = isPause()
+				return hasPaused
+			})
+			if !hasPaused {
 				require.Greater(t, callCount, 3)
 				return
 			}
@@ -91,7 +115,7 @@ func runAtEachCall(t *testing.T, test func(p regionPair, isPause func() bool) *p
 }
 
 func TestDelayedOverwriteUndoesNoCutover(t *testing.T) {
-	runAtEachCall(t, func(p regionPair, isPause func() bool) *pausedCommand {
+	runAtEachCall(t, func(p regionPair, isPause func() bool) {
 		backward := p.reverse()
 		backward.callSource(&pb.CreateBucketRequest{})
 		backward.putLocation("obsolete", "B")
@@ -103,12 +127,11 @@ func TestDelayedOverwriteUndoesNoCutover(t *testing.T) {
 		_ = delayed.finish()
 		require.Equal(p.t, acknowledged, p.exportLines(p.Destination))
 		require.True(p.t, backward.isSourceOwner())
-		return delayed
 	})
 }
 
 func TestOppositeOverwritesLeaveAnOwnerWithItsWrites(t *testing.T) {
-	runAtEachCall(t, func(p regionPair, isPause func() bool) *pausedCommand {
+	runAtEachCall(t, func(p regionPair, isPause func() bool) {
 		p.Overwrite = true
 		backward := p.reverse()
 		backward.callSource(&pb.CreateBucketRequest{})
@@ -120,24 +143,22 @@ func TestOppositeOverwritesLeaveAnOwnerWithItsWrites(t *testing.T) {
 		require.NotEqual(p.t, p.isSourceOwner(), backward.isSourceOwner())
 		require.Equal(p.t, expected[p.isSourceOwner()], p.exportLines(p.Source))
 		p.requireEqualBuckets()
-		return delayed
 	})
 }
 
 func TestSecondCommandPromotesNoStandby(t *testing.T) {
-	runAtEachCall(t, func(p regionPair, isPause func() bool) *pausedCommand {
+	runAtEachCall(t, func(p regionPair, isPause func() bool) {
 		first := p.startPaused(replication.CatchUp, p.reverse().isSourceStandby)
 		second := p.startPaused(replication.CatchUp, isPause)
 		_ = first.finish()
 		require.NoError(p.t, second.finish())
 		require.True(p.t, p.reverse().isSourceStandby())
 		p.requireEqualBuckets()
-		return second
 	})
 }
 
 func TestDeletionOfTheSourceNeverReachesTheDestinationOfACutover(t *testing.T) {
-	runAtEachCall(t, func(p regionPair, isPause func() bool) *pausedCommand {
+	runAtEachCall(t, func(p regionPair, isPause func() bool) {
 		acknowledged := p.exportLines(p.Source)
 		cutover := p.startPaused(replication.CutOver, isPause)
 		if err := p.deleteSource(p.t.Context()); err != nil {
@@ -146,12 +167,11 @@ func TestDeletionOfTheSourceNeverReachesTheDestinationOfACutover(t *testing.T) {
 		}
 		require.NoError(p.t, cutover.finish())
 		require.Equal(p.t, acknowledged, p.exportLines(p.Destination))
-		return cutover
 	})
 }
 
 func TestDelayedCutoverLeavesTheOwnerOfALaterCutback(t *testing.T) {
-	runAtEachCall(t, func(p regionPair, isPause func() bool) *pausedCommand {
+	runAtEachCall(t, func(p regionPair, isPause func() bool) {
 		delayed := p.startPaused(replication.CutOver, isPause)
 		require.NoError(p.t, p.run(p.t.Context(), replication.CutOver))
 		p.reverse().putLocation("k", "B")
@@ -163,12 +183,11 @@ func TestDelayedCutoverLeavesTheOwnerOfALaterCutback(t *testing.T) {
 		if require.Equal(p.t, acknowledged, p.exportLines(p.Source)); !p.isSourceOwner() {
 			p.requireEqualBuckets()
 		}
-		return delayed
 	})
 }
 
 func TestDelayedDeletionChangesNoPromotedBucket(t *testing.T) {
-	runAtEachCall(t, func(p regionPair, isPause func() bool) *pausedCommand {
+	runAtEachCall(t, func(p regionPair, isPause func() bool) {
 		p.callSource(&pb.CreateMultipartUploadRequest{Key: "ended"})
 		require.NoError(p.t, p.run(p.t.Context(), replication.CutOver))
 		delayed := startPaused(p.t, isPause, p.deleteSource)
@@ -179,7 +198,6 @@ func TestDelayedDeletionChangesNoPromotedBucket(t *testing.T) {
 		_ = delayed.finish()
 		require.True(p.t, p.callSource(&pb.GetBucketRequest{}).GetGetBucket().ChangeFeedEnabled)
 		require.EqualValues(p.t, 1, p.callSource(&pb.GetBucketUsageRequest{}).GetGetBucketUsage().UploadCount)
-		return delayed
 	})
 }
 

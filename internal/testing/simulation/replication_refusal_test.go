@@ -126,3 +126,34 @@ func TestRestoredCopyHandsOverOnlyWhatItOwns(t *testing.T) {
 		require.ErrorContains(t, putKey(t.Context(), fromCopy.Source, key), "lost a demotion")
 	})
 }
+
+func TestRepeatedCutoverReportsAPartitionThatHasLostItsCopy(t *testing.T) {
+	runWithPartition(t, laterKey, func(t *testing.T, p *partitionRoleProbe) {
+		p.pair.callSource(&pb.DeleteObjectRequest{Key: p.key})
+		p.cutOver()
+		backward := p.pair.reverse()
+		p.loseWrites(func() {
+			backward.putLocation(p.key, "only in the former source")
+			require.NoError(t, backward.run(t.Context(), replication.CutOver))
+		})
+		time.Sleep(5 * time.Second)
+		p.pair.reverse().requireRefusal(replication.CutOver, "can have lost versions that the source still has")
+		p.pair.requireRefusal(replication.CatchUp, "can have the only copy")
+	})
+}
+
+func TestMergeAfterAnAbandonedHandoverStopsNoWrite(t *testing.T) {
+	runWithPartition(t, laterKey, func(t *testing.T, p *partitionRoleProbe) {
+		p.loseWrites(func() {})
+		splitBucket{p.injector}.updateAutomation(&pb.Automation{Paused: new(false)})
+		p.WaitUntilHealthy()
+		historyID := p.pair.callSource(&pb.GetBucketRequest{Key: p.key}).GetGetBucket().HistoryId
+		_, err := p.pair.Source.RecordHandover(t.Context(), &pb.RecordHandoverRequest{
+			Account: bulkName, Bucket: bulkName, DemotionCount: 1, HistoryIds: []uint64{0, historyID},
+		})
+		require.NoError(t, err)
+		require.NoError(t, splitBucket{p.injector}.startOperation(pb.Operation_MERGE_BUCKET, "m"))
+		time.Sleep(time.Minute)
+		p.requireWritable()
+	})
+}

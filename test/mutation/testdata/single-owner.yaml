@@ -28,8 +28,8 @@ DelayedCutoverDemotesALaterOwner:
 
 DelayedDeletionNamesNoWriter:
   package: client/replication
-  original: 'if state.Revision == nil {'
-  replacement: 'if true {'
+  original: 'writerID := r.writerID'
+  replacement: 'writerID := uint64(0)'
   test_package: internal/testing/simulation
   tests: TestDelayedDeletionChangesNoPromotedBucket
 
@@ -149,3 +149,16 @@ ClaimedStandbyFreesAbortedParts:
   original: '(count == 1 && hasHandedOverVersions)'
   replacement: 'count == 1'
   tests: TestAbortInAStandbyFreesNoLocationOfTheNewOwner
+
+RepeatedCutoverTrustsARecoveredOwner:
+  package: client/replication
+  original: 'if !containsAll(decodeCheckpoint(pair.source.Standby).SourceHistoryIDs, historyIDs) {'
+  replacement: 'if _ = historyIDs; false {'
+  test_package: internal/testing/simulation
+  tests: TestRepeatedCutoverReportsAPartitionThatHasLostItsCopy
+
+EarlierReplicatorDemotesWithoutAHandover:
+  package: internal/cell/index
+  original: 'b.checkDemotionHasRevision(request)'
+  replacement: 'nil'
+  tests: TestReplicatorWithoutRevisionsDemotesOnlyAnEmptyBucket

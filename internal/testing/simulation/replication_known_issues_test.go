@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
+)
+
+func TestSourceFreesNoLocationOfALaggingStandby(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		p.putLocation("k", "replicated")
+		p.catchUp()
+		p.putLocation("k", "lost in the lag")
+		backward := p.reverse()
+		backward.promoteSource()
+		promoted := backward.callSource(&pb.GetObjectRequest{Key: "k"}).GetGetObject().Object
+		require.Equal(t, "replicated", string(promoted.Location))
+		knownissue.ExpectFailure(t, "promoted-lagging-standby", slices.Contains(p.collectSourceGarbage(), "replicated"))
+	})
+}
+
+func TestLatePutVersionRevivesNoDeletedVersion(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		put := &pb.PutVersionRequest{Version: &pb.ObjectVersion{Key: "k", WriteId: 7}, AllowMissingLocations: true}
+		p.callSource(put)
+		p.callSource(&pb.DeleteObjectRequest{Key: "k", VersionId: "null"})
+		p.callSource(put)
+		_, err := p.trySource(&pb.GetObjectRequest{Key: "k"})
+		knownissue.ExpectFailure(t, "late-putversion-revives-deletion", err == nil)
+	})
+}
+
+func TestOverwrittenDestinationFreesItsOwnGarbage(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		backward := p.reverse()
+		backward.callSource(&pb.CreateBucketRequest{})
+		backward.putLocation("k", "only in the destination")
+		backward.callSource(&pb.DeleteObjectRequest{Key: "k"})
+		p.Overwrite = true
+		p.catchUp()
+		knownissue.ExpectFailure(t, "demotion-drops-garbage", len(backward.collectSourceGarbage()) == 0)
+	})
+}
