@@ -11,6 +11,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func (f *fixture) getBucket() *cellindexv1.GetBucketResponse {
@@ -69,6 +70,20 @@ func TestResultThatSurvivesARecoveryIsReturnedWithEitherHistoryID(t *testing.T) 
 			require.Equal(t, expected, recovered.requireSuccess(retry).GetPutObject().VersionId)
 		}
 		require.Equal(t, 1, recovered.countVersions())
+	})
+}
+
+func TestKnownIssueWriteOfALostHistoryStaysPendingWithoutItsHistoryID(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		effects := f.planRecovery(ownership.Evidence{})
+		first := startRecovered(t, 1, effects, 365*24*time.Hour)
+		lost := first.repeatWithDeadline(first.newPut(bucketKey, "a"), time.Second)
+		first.requireSuccess(lost)
+		second := startRecovered(t, 1, effects, 0)
+		second.resolveWrite(lost, 0)
+		time.Sleep(3 * celltest.GarbageGracePeriod)
+		isPending := second.resolveWrite(lost, 0) == cellindexv1.ResolveLocationResponse_PENDING
+		knownissue.ExpectFailure(t, "recovery-leaks-bytes", isPending)
 	})
 }
 

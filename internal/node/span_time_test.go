@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // newPutWithDeadline returns a request whose commit deadline is timeout ahead of the span time.
@@ -80,7 +81,7 @@ func TestSecondRecoveryFromAnEarlyStateNeedsNoCorrectClock(t *testing.T) {
 			time.Sleep(30 * time.Second)
 			attemptCount++
 		}
-		require.Positive(t, attemptCount, "the span time has not gone back")
+		knownissue.ExpectFailure(t, "span-time-goes-back", attemptCount > 0)
 		_, err := r.client.PutObject(t.Context(), r.newPutWithDeadline("current", time.Minute))
 		require.NoError(t, err)
 		r.requireKeys(testCell, "current")

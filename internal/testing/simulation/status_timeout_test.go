@@ -12,6 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // Until the first late answer has arrived, no observer can tell the slow links from the partition of the next test.
@@ -112,4 +113,15 @@ func fetchFirstCell(t *testing.T, region *Region, observer *Machine) *cellindexv
 	regionStatus, err := service.GetStatus(t.Context(), &cellindexv1.GetStatusRequest{})
 	require.NoError(t, err)
 	return regionStatus.Cells[0]
+}
+
+func TestKnownIssueStatusCallsACellUnavailableJustAfterItsLinksSlowDown(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		observer := region.ControlMachines()[0]
+		links := ListLinks(ListHosts(region.DataMachines()...), ListHosts(observer))
+		region.DegradeLinks(links, faultnet.Conditions{Delay: 2400 * time.Millisecond})
+		isServing := fetchFirstCell(t, region, observer).Serving
+		require.Zero(t, newBulkWriter(region).countFailedPuts(1, 0, time.Second))
+		knownissue.ExpectFailure(t, "slow-network-status", !isServing)
+	})
 }

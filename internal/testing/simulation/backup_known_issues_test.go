@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
+)
+
+func TestKnownIssuePauseOfSomeCellsLosesAgainstAnEarlierResume(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := newRestoreProbe(newBackupRun(region))
+		isolated, heal := p.resumeBehindPartition(true)
+		require.NoError(t, p.updateRetentionOn(isolated, newPauseRequest(true)))
+		require.True(t, p.fetchBackupStatusOn(isolated).Settings.GarbagePaused)
+		heal()
+		time.Sleep(15 * time.Second)
+		settings, _ := p.fetchCellSettings(p.WaitForVoters(p.source))
+		knownissue.ExpectFailure(t, "partial-pause-lost", !settings.GarbagePaused)
+	})
+}
+
+func TestKnownIssueRegionRestoreOmitsTheEarlierCopyOfAnUnmappedCell(t *testing.T) {
+	Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		require.NoError(t, p.initializeWithNamedLosses(p.loseUnmappedDestination(false, "snapshots")))
+		region.WaitUntilHealthy()
+		p.reconnect()
+		_, err := p.writer.client.GetBucket(t.Context(),
+			&cellindexv1.GetBucketRequest{Account: bulkName, Bucket: bulkName})
+		isLost := cellindexv1.AsError(err).GetReason() == cellindexv1.Error_NO_SUCH_BUCKET
+		knownissue.ExpectFailure(t, "unmapped-cell-lost", isLost)
+	})
+}
+
+func TestKnownIssueUnverifiedRegionRestoreReferencesAFreedLocation(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		p.freeLocationAndRollBack(func() {}, p.wipeRegion)
+		err := p.initializeFromBackup(p.newRestoreRegionRequest(p.store))
+		if err == nil {
+			region.WaitUntilHealthy()
+			p.reconnect()
+		}
+		knownissue.ExpectFailure(t, "unverified-restore-freed", err == nil && p.fetchLocation() == "freed")
+	})
+}
+
+func TestKnownIssueOneFastClockMakesCompleteBackupsLookShort(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		region.WaitForVoters(p.source)[0].StepClock(time.Minute)
+		time.Sleep(10 * time.Second)
+		message := fmt.Sprint(p.verifyBackup())
+		isReported := strings.Contains(message, p.destination.String()+" loses any writes after")
+		knownissue.ExpectFailure(t, "fast-clock-reports-loss", isReported)
+	})
+}
