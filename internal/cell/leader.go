@@ -182,6 +182,8 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 		HandoverEpoch:   record.HandoverEpoch,
 		Handovers:       l.Retention.Settings().GetHandovers(),
 		Offers:          &l.entry.offers,
+
+		HasFreedLocations: record.HasFreedLocations,
 	}
 }
 

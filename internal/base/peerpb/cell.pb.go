@@ -415,6 +415,7 @@ type SpanRecord struct {
 	LineageResumeTime      int64  `protobuf:"varint,11,opt,name=lineage_resume_time,json=lineageResumeTime,proto3" json:"lineage_resume_time,omitempty"`
 	LostReleaseTime        int64  `protobuf:"varint,12,opt,name=lost_release_time,json=lostReleaseTime,proto3" json:"lost_release_time,omitempty"`
 	LostReleaseElapsedTime int64  `protobuf:"varint,13,opt,name=lost_release_elapsed_time,json=lostReleaseElapsedTime,proto3" json:"lost_release_elapsed_time,omitempty"`
+	HasFreedLocations      bool   `protobuf:"varint,20,opt,name=has_freed_locations,json=hasFreedLocations,proto3" json:"has_freed_locations,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -531,6 +532,13 @@ func (x *SpanRecord) GetLostReleaseElapsedTime() int64 {
 		return x.LostReleaseElapsedTime
 	}
 	return 0
+}
+
+func (x *SpanRecord) GetHasFreedLocations() bool {
+	if x != nil {
+		return x.HasFreedLocations
+	}
+	return false
 }
 
 type Move struct {
@@ -1674,7 +1682,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xc6\x03\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xf6\x03\n" +
 	"\n" +
 	"SpanRecord\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x12\n" +
@@ -1692,7 +1700,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	" \x01(\x03R\alineage\x12.\n" +
 	"\x13lineage_resume_time\x18\v \x01(\x03R\x11lineageResumeTime\x12*\n" +
 	"\x11lost_release_time\x18\f \x01(\x03R\x0flostReleaseTime\x129\n" +
-	"\x19lost_release_elapsed_time\x18\r \x01(\x03R\x16lostReleaseElapsedTimeJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xd0\x01\n" +
+	"\x19lost_release_elapsed_time\x18\r \x01(\x03R\x16lostReleaseElapsedTime\x12.\n" +
+	"\x13has_freed_locations\x18\x14 \x01(\bR\x11hasFreedLocationsJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xd0\x01\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x16\n" +

@@ -166,6 +166,7 @@ func (m *SpanRecord) CloneVT() *SpanRecord {
 	r.LineageResumeTime = m.LineageResumeTime
 	r.LostReleaseTime = m.LostReleaseTime
 	r.LostReleaseElapsedTime = m.LostReleaseElapsedTime
+	r.HasFreedLocations = m.HasFreedLocations
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Span }); ok {
 			r.Span = vtpb.CloneVT()
@@ -848,6 +849,9 @@ func (this *SpanRecord) EqualVT(that *SpanRecord) bool {
 		return false
 	}
 	if this.HandoverEpoch != that.HandoverEpoch {
+		return false
+	}
+	if this.HasFreedLocations != that.HasFreedLocations {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1869,6 +1873,18 @@ func (m *SpanRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasFreedLocations {
+		i--
+		if m.HasFreedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HandoverEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoverEpoch))
@@ -3241,6 +3257,9 @@ func (m *SpanRecord) SizeVT() (n int) {
 	}
 	if m.HandoverEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandoverEpoch))
+	}
+	if m.HasFreedLocations {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4763,6 +4782,26 @@ func (m *SpanRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFreedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFreedLocations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

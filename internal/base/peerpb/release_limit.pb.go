@@ -382,9 +382,11 @@ type RecoveryProof struct {
 	// Their highest known release limit.
 	LostCellTime *int64 `protobuf:"zigzag64,2,opt,name=lost_cell_time,json=lostCellTime,proto3,oneof" json:"lost_cell_time,omitempty"`
 	// Both fields apply only to these spans, which the state has owned. Any other has lost its own record of deliveries.
-	Spans         []*v1.Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Spans []*v1.Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The operator has accepted that the state references freed locations. It applies to every span.
+	HasFreedLocations bool `protobuf:"varint,4,opt,name=has_freed_locations,json=hasFreedLocations,proto3" json:"has_freed_locations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoveryProof) Reset() {
@@ -436,6 +438,13 @@ func (x *RecoveryProof) GetSpans() []*v1.Span {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *RecoveryProof) GetHasFreedLocations() bool {
+	if x != nil {
+		return x.HasFreedLocations
+	}
+	return false
 }
 
 type GrantReleaseLimitsRequest_Grant struct {
@@ -540,12 +549,13 @@ const file_internal_base_peerpb_release_limit_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x125\n" +
 	"\x05limit\x18\x03 \x01(\v2\x1f.cellindex.peer.v1.ReleaseLimitR\x05limit\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\"\x1c\n" +
-	"\x1aGrantReleaseLimitsResponse\"\x98\x01\n" +
+	"\x1aGrantReleaseLimitsResponse\"\xc8\x01\n" +
 	"\rRecoveryProof\x12\x1f\n" +
 	"\vis_verified\x18\x01 \x01(\bR\n" +
 	"isVerified\x12)\n" +
 	"\x0elost_cell_time\x18\x02 \x01(\x12H\x00R\flostCellTime\x88\x01\x01\x12(\n" +
-	"\x05spans\x18\x03 \x03(\v2\x12.cellindex.v1.SpanR\x05spansB\x11\n" +
+	"\x05spans\x18\x03 \x03(\v2\x12.cellindex.v1.SpanR\x05spans\x12.\n" +
+	"\x13has_freed_locations\x18\x04 \x01(\bR\x11hasFreedLocationsB\x11\n" +
 	"\x0f_lost_cell_timeB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (

@@ -169,6 +169,7 @@ func (m *RecoveryProof) CloneVT() *RecoveryProof {
 	}
 	r := new(RecoveryProof)
 	r.IsVerified = m.IsVerified
+	r.HasFreedLocations = m.HasFreedLocations
 	if rhs := m.LostCellTime; rhs != nil {
 		tmpVal := *rhs
 		r.LostCellTime = &tmpVal
@@ -410,6 +411,9 @@ func (this *RecoveryProof) EqualVT(that *RecoveryProof) bool {
 				return false
 			}
 		}
+	}
+	if this.HasFreedLocations != that.HasFreedLocations {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -801,6 +805,16 @@ func (m *RecoveryProof) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFreedLocations {
+		i--
+		if m.HasFreedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Spans) > 0 {
 		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Spans[iNdEx]).(interface {
@@ -999,6 +1013,9 @@ func (m *RecoveryProof) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasFreedLocations {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1906,6 +1923,26 @@ func (m *RecoveryProof) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFreedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFreedLocations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

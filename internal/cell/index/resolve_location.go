@@ -46,6 +46,12 @@ func resolveLocation(
 		if isHeld, err := hasIncompleteImport(view, bucket.getStart()); isHeld || err != nil {
 			return response.Envelope(), err
 		}
+		// A lost relocation can have made the only copy of a version, whose former location it has released.
+		if scope.HasFreedLocations && scope.isOfOtherHistory(request) {
+			if latest, err := bucket.findLatest(request.Key); latest.found || err != nil {
+				return response.Envelope(), err
+			}
+		}
 		// The bucket ID has survived in other partitions, so the caller cannot detect this loss itself.
 		if bucket.hasLostAllRows && request.HistoryId != scope.HistoryID {
 			return nil, cellindexv1.Errorf(cellindexv1.Error_NO_SUCH_BUCKET,
@@ -70,6 +76,14 @@ func (s Scope) convertWriteDeadline(request *cellindexv1.ResolveLocationRequest)
 		return request.WriteDeadline
 	}
 	return min(request.WriteDeadline, int64(s.ForeignHistoryTime))
+}
+
+// isOfOtherHistory uses the deadline of a request without a HistoryId.
+func (s Scope) isOfOtherHistory(request *cellindexv1.ResolveLocationRequest) bool {
+	if request.HistoryId == 0 {
+		return request.WriteDeadline < int64(s.ResumeTime)
+	}
+	return request.HistoryId != s.HistoryID
 }
 
 // findLocationState stops after the first search that finds location.

@@ -32,6 +32,8 @@ type Scope struct {
 	Handovers *cellindexv1.Handovers
 	// HandoverEpoch is its epoch at ResumeTime.
 	HandoverEpoch uint64
+	// HasFreedLocations means that a recovery of Span has left versions whose locations can have been freed.
+	HasFreedLocations bool
 	// ForeignHistoryTime is a span time at which the history of a ResolveLocation request already existed.
 	ForeignHistoryTime time.Duration
 	// ResumeTime is the span time at which that history began, an upper bound of it, or 0.

@@ -71,7 +71,8 @@ func (v Verdict) CheckRecoveryAccepted(request Acceptance) error {
 
 // AppendProof follows cell.RecoveryEffects in effects, and needs a final verdict. Without a proof,
 // every state from before the recovery is unverified for a bucket restore.
-func (v Verdict) AppendProof(effects *kv.Batch) error {
+func (v Verdict) AppendProof(effects *kv.Batch, acceptsFreedLocations bool) error {
 	proof := &peerpb.RecoveryProof{IsVerified: v.Level == Safe, LostCellTime: v.lostLimit, Spans: v.spans}
+	proof.HasFreedLocations = acceptsFreedLocations && v.Level != Safe
 	return cell.WriteRecoveryProof(effects, proof)
 }

@@ -171,6 +171,7 @@ func encodeRecord(record Record) *peerpb.SpanRecord {
 		LineageResumeTime:      int64(record.LineageResumeTime),
 		LostReleaseTime:        int64(record.ReleasedTime),
 		LostReleaseElapsedTime: int64(record.ReleasedElapsedTime),
+		HasFreedLocations:      record.HasFreedLocations,
 	}
 }
 
@@ -191,6 +192,7 @@ func parseRecord(message *peerpb.SpanRecord) (Record, error) {
 			LineageResumeTime:   time.Duration(message.LineageResumeTime),
 			ReleasedTime:        time.Duration(message.LostReleaseTime),
 			ReleasedElapsedTime: time.Duration(message.LostReleaseElapsedTime),
+			HasFreedLocations:   message.HasFreedLocations,
 		},
 	}, err
 }

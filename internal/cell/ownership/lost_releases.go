@@ -20,6 +20,8 @@ type LostReleases struct {
 	// ReleasedElapsedTime takes its place for a limit before the last resumption, whose span time the jump has hidden.
 	// Like the time of a garbage record, it omits Record.SkippedTime.
 	ReleasedElapsedTime time.Duration
+	// HasFreedLocations means that a recovery has left versions whose locations can have been freed.
+	HasFreedLocations bool
 }
 
 // GetLineage returns a value that two states of a span share only if ReleasedTime covers every recovery between
@@ -64,12 +66,15 @@ func (s *State) ApplyRecoveryProof(previous *State, proof *peerpb.RecoveryProof)
 	next.Records = slices.Clone(s.Records)
 	for i := range next.Records {
 		resumed := &next.Records[i]
+		resumed.HasFreedLocations = resumed.HasFreedLocations || (proof.HasFreedLocations && resumed.Cell == s.Cell)
 		earlier := previous.FindOwned(resumed.Span.Start())
 		if earlier == nil || len(routing.SpanSet{resumed.Span}.Subtract(provenSpans)) > 0 {
 			continue
 		}
 		if proof.LostCellTime != nil {
-			resumed.LostReleases = earlier.AddRelease(time.Duration(*proof.LostCellTime))
+			released := earlier.AddRelease(time.Duration(*proof.LostCellTime))
+			released.HasFreedLocations = resumed.HasFreedLocations
+			resumed.LostReleases = released
 		}
 		if proof.IsVerified {
 			resumed.Lineage, resumed.LineageResumeTime = earlier.GetLineage(), resumed.ResumeTime

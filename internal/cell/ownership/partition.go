@@ -117,6 +117,7 @@ func mergeRecords(a, b Record, historyID HistoryID) Record {
 		LineageResumeTime:   merged.ResumeTime,
 		ReleasedTime:        max(a.ReleasedTime, b.ReleasedTime),
 		ReleasedElapsedTime: max(a.ReleasedElapsedTime, b.ReleasedElapsedTime),
+		HasFreedLocations:   a.HasFreedLocations || b.HasFreedLocations,
 	}
 	return merged
 }

@@ -208,6 +208,7 @@ func (r *regionRestore) newPlan(record *peerpb.InitialRestore) (*regionPlan, err
 	for i, restored := range r.cells {
 		initial := recovery.InitialState{
 			SourceEffects: restored.state, Ownership: recoveries[i], Retention: record.Retention,
+			AcceptsFreedLocations: r.request.AcceptFreedLocations,
 		}
 		effects, err := initial.Encode()
 		if err != nil {

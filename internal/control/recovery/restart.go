@@ -160,6 +160,7 @@ func (p *Restart) Start(ctx context.Context, startReplicas func(context.Context,
 	effects, err := InitialState{
 		SourceEffects: p.state.effects, Ownership: p.ownership, Retention: p.findNewestRetention(), Verdict: p.verdict,
 		Incarnation: p.Summary.Incarnation, StartTime: wallClock().UnixNano(),
+		AcceptsFreedLocations: p.source.GetAcceptFreedLocations(),
 	}.Encode()
 	if err == nil {
 		err = startReplicas(ctx, effects)
@@ -189,6 +190,8 @@ type InitialState struct {
 	// Retention is nil if the source keeps its settings.
 	Retention *cellindexv1.RetentionSettings
 	Verdict   locationcheck.Verdict
+	// AcceptsFreedLocations is the flag of the command.
+	AcceptsFreedLocations bool
 	// StartTime is the Unix time in nanoseconds before which Incarnation serves no call. Both are 0 in a new region.
 	Incarnation uint64
 	StartTime   int64
@@ -200,6 +203,6 @@ func (s InitialState) Encode() (kv.Batch, error) {
 	if s.Retention != nil {
 		err = errors.Join(err, cell.WriteRecoveredRetention(&effects, s.Retention, s.Incarnation, s.StartTime))
 	}
-	err = errors.Join(err, s.Verdict.AppendProof(&effects))
+	err = errors.Join(err, s.Verdict.AppendProof(&effects, s.AcceptsFreedLocations))
 	return slices.Concat(s.SourceEffects, effects), err
 }

@@ -132,3 +132,45 @@ func TestRecordThatARecoveryDeliversAgainFreesNoLaterBytes(t *testing.T) {
 		require.ErrorIs(t, freeErr, dataplane.ErrFreed)
 	})
 }
+
+func TestOnlyCopyOfALostRelocationIsNeverUnreferenced(t *testing.T) {
+	runWithDataPlane(t, func(t *testing.T, r *dataPlaneRegion) {
+		moved, lost := r.newOwner("moved"), r.newOwner("lost")
+		relocation := &cellindexv1.UpdateObjectLocationRequest{
+			Account: bulkName, Bucket: bulkName, Key: moved.Key, ExpectedLocation: r.writeObject(moved),
+			Location: r.store.Write(dataplane.Label{Owner: moved}),
+		}
+		time.Sleep(5 * time.Second)
+		_, others := r.stopFollower()
+		label, err := r.client.GetBucket(t.Context(),
+			&cellindexv1.GetBucketRequest{Account: bulkName, Bucket: bulkName})
+		require.NoError(t, err)
+		_, err = r.client.UpdateObjectLocation(t.Context(), relocation)
+		require.NoError(t, err)
+		lostLocation := r.writeObject(lost)
+		require.NoError(t, r.collectRecord())
+		r.destroyAndRestart(others)
+		_, recovery := r.planRecovery("")
+		recovery.AcceptFreedLocations = true
+		_, err = r.requestRecovery(recovery)
+		require.NoError(t, err)
+
+		resolve := func(key string, location []byte) cellindexv1.ResolveLocationResponse_State {
+			response, _ := r.client.ResolveLocation(t.Context(), &cellindexv1.ResolveLocationRequest{
+				Account: bulkName, Bucket: bulkName, BucketId: label.Bucket.BucketId, Key: key, Location: location,
+				WriteDeadline: label.SpanTime + int64(time.Minute), HistoryId: label.HistoryId,
+			})
+			return response.GetState()
+		}
+		r.WaitUntil("the lost key's location is unreferenced", func(*cellindexv1.RegionStatus) bool {
+			time.Sleep(5 * time.Second)
+			return resolve(lost.Key, lostLocation) == cellindexv1.ResolveLocationResponse_UNREFERENCED
+		})
+		require.ErrorIs(t, r.readObject(moved), dataplane.ErrFreed)
+		require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, resolve(moved.Key, relocation.Location))
+
+		_, err = r.client.UpdateObjectLocation(t.Context(), relocation)
+		require.NoError(t, err)
+		require.NoError(t, r.readObject(moved))
+	})
+}
