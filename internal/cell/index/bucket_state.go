@@ -96,7 +96,8 @@ func (e *Evaluator) loadForExchange(transaction kv.Transaction, scope Scope) (*b
 	}
 	bucket.setScope(scope)
 	if bucket.lacksRevision() {
-		bucket.stateRevision, bucket.isUnpublished, bucket.modified = unsplitRevision, bucket.end != "", true
+		bucket.stateRevision, bucket.modified = unsplitRevision, true
+		bucket.isUnpublished = bucket.start == "" && bucket.end != ""
 	}
 	return bucket, nil
 }
@@ -105,9 +106,9 @@ func (e *Evaluator) loadForExchange(transaction kv.Transaction, scope Scope) (*b
 // a state, and below all that a split or a change has allocated.
 const unsplitRevision sequence = 1
 
-// lacksRevision reports whether a repair has made a partition of a bucket whose first split a recovery has lost.
-func (b *bucketReader) lacksRevision() bool {
-	return b.start == "" && b.hasBeenSplit && b.stateRevision == 0 && b.isStored()
+// lacksRevision reports whether the partition has a state from before a first split that a recovery has lost.
+func (r *bucketRecord) lacksRevision() bool {
+	return r.hasBeenSplit && r.stateRevision == 0 && r.generation != 0
 }
 
 // ExchangeBucketState makes the partition of scope adopt received if that is newer than its own state, and
@@ -158,7 +159,7 @@ func (b *bucketWriter) receiveState(received *peerpb.BucketState, scope *Scope) 
 		if b.isUnconfirmed(historyID) {
 			adopt = b.adoptStateAfterRecovery
 		}
-		previous := restoreProgress{b.stateRevision, b.isUnconfirmed(historyID) && !b.lacksState}
+		previous := restoreProgress{b.stateRevision, b.finishedRestore.id, b.isUnconfirmed(historyID) && !b.lacksState}
 		err := adopt(received)
 		if err == nil && b.stateRevision >= revision {
 			err = b.adoptRestore(received, previous, scope.WallTime)

@@ -132,13 +132,15 @@ func (b *bucketReader) describeRestore(state *peerpb.BucketState) error {
 // restoreProgress is what a partition had before it received a state.
 type restoreProgress struct {
 	stateRevision sequence
+	finishedID    RestoreID
 	// canLackSteps means that a recovery has returned the partition to a state of which it has the record.
 	canLackSteps bool
 }
 
 // lacksFinishedRestore takes the ID of the restore of which the partition has all steps, or 0.
 func (p restoreProgress) lacksFinishedRestore(finished restoreReference, appliedID RestoreID) bool {
-	return p.canLackSteps && finished.id > appliedID && p.stateRevision <= finished.revision
+	return p.canLackSteps && finished.id > appliedID && finished.id > p.finishedID &&
+		p.stateRevision <= finished.revision
 }
 
 // adoptRestore follows the adoption of the other parts of state. wallTime is that of the entry.
@@ -236,7 +238,7 @@ func PredictUnfinishedRestore(partitions []*peerpb.StagedPartition) (targetTime 
 		if id := RestoreID(own.RestoreId); id > max(appliedID, unfinished.id) {
 			unfinished = restoreReference{id: id, targetTimeNs: own.RestoreTargetTime}
 		}
-		progress := restoreProgress{sequence(own.Revision), true}
+		progress := restoreProgress{sequence(own.Revision), RestoreID(own.FinishedRestore.GetId()), true}
 		if finished.id > unfinished.id && progress.lacksFinishedRestore(finished, appliedID) {
 			unfinished = finished
 		}

@@ -249,3 +249,20 @@ func TestEarlierFirstPartitionDecidesWhetherImportedRowsWereVisible(t *testing.T
 		require.False(t, changes[0].IsRemoval)
 	}
 }
+
+func TestPartitionThatHasAdoptedAFinishedRestoreDoesNotReopenIt(t *testing.T) {
+	whole := newFixture(t)
+	whole.restoreFrom(whole.copyState())
+	f := newSplitFixtureFrom(whole)
+	f.identifierStep = 1000
+	beforeSplit := f.copyCell(0)
+	f.splitAt("m")
+	f.recoverCell(0, beforeSplit)
+	f.recoverCell(1, newEmptyFixture(t))
+	f.maintainPartitions()
+	survivor := f.copyCell(1)
+	f.enableVersioning()
+	f.recoverCell(1, survivor)
+	f.maintainPartitions()
+	require.Nil(t, f.findUnfinishedRestore())
+}

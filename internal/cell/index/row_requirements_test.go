@@ -100,3 +100,20 @@ func TestRowsWithoutAnyStateKeepTheirLocksInTheNextBucket(t *testing.T) {
 	f.executeRequest(&pb.CreateBucketRequest{})
 	f.requireRejection(pb.Error_OBJECT_LOCKED, &pb.DeleteObjectRequest{Key: "z", VersionId: id})
 }
+
+func TestStoredStateWithoutARevisionOutlastsTheLossOfEitherPartition(t *testing.T) {
+	for lostIndex, key := range []string{"a", "z"} {
+		f := newSplitFixture(t)
+		f.splitAt("m")
+		for _, start := range f.listStartKeys() {
+			cell, scope := f.findPartition(start)
+			stored, err := cell.evaluator.loadPartition(cell.store, scope.getPartition())
+			require.NoError(t, err)
+			stored.stateRevision, stored.modified = 0, true // A repair of protocol version 5 has left that.
+			require.True(t, f.readStatus(start).NeedsExchange)
+		}
+		f.recoverCell(lostIndex, newEmptyFixture(t))
+		f.maintainPartitions()
+		f.putKeys(key)
+	}
+}
