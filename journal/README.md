@@ -165,6 +165,8 @@ The entries on single bugs have [their own index](bugs/README.md).
 | [backup-simulation](backup-simulation.md) | Checking backups, restores and imports under random faults | |
 | [mutation-tests](mutation-tests.md) | Testing the tests with planted bugs | |
 | [ci-time](ci-time.md) | Compiler flags for CI on two cores | **Entirely:** CI sets no compiler flags |
+| [changed-tests](changed-tests.md) | A judgement of the tests that were changed after a failure, and of those that fail now and then | |
+| [older-bugs](older-bugs.md) | The state of 34 older losses, wrong answers and leaks | |
 | [bufconn-stale-deadline](bufconn-stale-deadline.md) | A test network failed reads after a cleared deadline | |
 | [recovery-test](recovery-test.md) | An independent test of release limits, restarts and histories: five finds, and the runs without one | |
 | [settings-and-migration-tests](settings-and-migration-tests.md) | Independent tests of the ordered settings and of the migration by object key | |

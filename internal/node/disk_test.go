@@ -2,12 +2,20 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/storage/faultfs"
 )
 
 const testDiskBytes = 100 << 30
@@ -15,7 +23,8 @@ const testDiskBytes = 100 << 30
 // testDisk is an in-memory disk with adjustable usage and per-path faults.
 type testDisk struct {
 	vfs.FS
-	content *vfs.MemFS
+	content    *vfs.MemFS
+	cloneMutex sync.Mutex
 	// copyCount is the inode number of every file. Those of the journal add journalCopyCount.
 	copyCount, journalCopyCount uint64
 	usedBytes                   atomic.Uint64
@@ -37,7 +46,8 @@ type writeFault struct {
 
 func newTestDisk(content *vfs.MemFS) *testDisk {
 	disk := &testDisk{content: content}
-	disk.FS = errorfs.Wrap(content, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	locked := faultfs.LockLinks(content, &disk.cloneMutex)
+	disk.FS = errorfs.Wrap(locked, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		fault, isWrite := disk.fault.Load(), operation.Kind.ReadOrWrite() == errorfs.OpIsWrite
 		if isWrite && disk.hasFailingJournal.Load() && strings.HasPrefix(operation.Path, testJournalPath) {
 			return syscall.EIO
@@ -63,6 +73,8 @@ func newTestDisk(content *vfs.MemFS) *testDisk {
 
 // copySyncedData returns what a power loss would leave.
 func (d *testDisk) copySyncedData() *testDisk {
+	d.cloneMutex.Lock()
+	defer d.cloneMutex.Unlock()
 	copied := newTestDisk(d.content.CrashClone(vfs.CrashCloneCfg{}))
 	copied.copyCount, copied.journalCopyCount = d.copyCount, d.journalCopyCount
 	return copied
@@ -96,4 +108,19 @@ func (d *testDisk) Stat(path string) (vfs.FileInfo, error) {
 func (d *testDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	usedBytes := d.usedBytes.Load()
 	return vfs.DiskUsage{TotalBytes: testDiskBytes, UsedBytes: usedBytes, AvailBytes: testDiskBytes - usedBytes}, nil
+}
+
+func TestPowerLossDuringALinkDoesNotDeadlock(t *testing.T) {
+	disk := newTestDisk(vfs.NewCrashableMem())
+	require.NoError(t, atomicfile.Write(disk, "/file", nil))
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		for range 5000 {
+			assert.NoError(t, errors.Join(disk.Link("/file", "/link"), disk.Remove("/link")))
+		}
+	})
+	for range 5000 {
+		disk.copySyncedData()
+	}
+	tasks.Wait()
 }

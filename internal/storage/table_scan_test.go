@@ -39,7 +39,7 @@ func TestScansOfManyTablesEqualTheModel(t *testing.T) {
 		return fmt.Appendf([]byte{byte(firstBulkKeyspace + number/keysPerKeyspace)}, "%08d", number)
 	}
 	scanCounts := map[bool]int{}
-	for seed := range uint64(2) {
+	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		drawKey := func() []byte { return makeSpreadKey(random.IntN(keysPerKeyspace * keyspaceCount)) }
 		store := openStoreIn(t, newEngineWithCache(t, vfs.NewMem(), largeCacheSize), storeDirectory)
@@ -79,7 +79,7 @@ func TestScansOfManyTablesEqualTheModel(t *testing.T) {
 			}
 		}
 	}
-	require.Greater(t, min(scanCounts[true], scanCounts[false]), 25, "scans by their use of Pebble: %v", scanCounts)
+	require.Greater(t, min(scanCounts[true], scanCounts[false]), 50, "scans by their use of Pebble: %v", scanCounts)
 }
 
 func requireEqualSteps(t *testing.T, expected, actual kv.Iterator, start []byte, stepCount int) {

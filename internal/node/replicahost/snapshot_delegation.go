@@ -34,6 +34,9 @@ func (i *instance) delegateSnapshot(
 	watchdog := time.AfterFunc(snapshotIdleTimeout, func() { cancel(errSnapshotStalled) })
 	defer watchdog.Stop()
 	source := request.Header.Cell.FindMember(request.SourceId)
+	if source == nil {
+		return fmt.Errorf("replica %d has left the cell", request.SourceId)
+	}
 	request.Target = i.newTarget(source.Node)
 	connection, err := i.host.snapshots.pool.Get(source.Address)
 	if err != nil {

@@ -26,3 +26,10 @@ func TestCheckDelegatedHeader(t *testing.T) {
 		require.Equal(t, test.isValid, checkDelegatedHeader(actual, ordered) == nil, name)
 	}
 }
+
+// The leader's checkpoint can have a later descriptor than the one from which the sources were listed.
+func TestSnapshotIsNotDelegatedToARemovedMember(t *testing.T) {
+	header := &peerpb.SnapshotHeader{Cell: &peerpb.CellDescriptor{}}
+	request := &peerpb.DelegateSnapshotRequest{Header: header, SourceId: 2}
+	require.ErrorContains(t, new(instance).delegateSnapshot(t.Context(), request, nil), "replica 2 has left the cell")
+}

@@ -37,12 +37,14 @@ func New(seed uint64) *FS { return wrapMemory(vfs.NewCrashableMem(), seed) }
 
 func wrapMemory(memory *vfs.MemFS, seed uint64) *FS {
 	fs := &FS{memory: memory, random: rand.New(rand.NewPCG(seed, 0))}
-	fs.FS = errorfs.Wrap(lockedLinkFS{memory, &fs.mu}, errorfs.InjectorFunc(fs.injectFault))
+	fs.FS = errorfs.Wrap(LockLinks(memory, &fs.mu), errorfs.InjectorFunc(fs.injectFault))
 	return fs
 }
 
-// lockedLinkFS keeps Link from overlapping LosePower. In Pebble 2.1.7, MemFS.Link
-// takes a read lock twice, and deadlocks if CrashClone asks for the write lock in between.
+// LockLinks returns memory with a Link that holds mu, which a caller of CrashClone must hold too. In Pebble 2.1.7,
+// MemFS.Link takes a read lock twice, and deadlocks if CrashClone asks for the write lock in between.
+func LockLinks(memory *vfs.MemFS, mu *sync.Mutex) vfs.FS { return lockedLinkFS{memory, mu} }
+
 type lockedLinkFS struct {
 	*vfs.MemFS
 	mu *sync.Mutex

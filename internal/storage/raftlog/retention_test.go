@@ -1,11 +1,15 @@
 package raftlog
 
 import (
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -55,4 +59,25 @@ func TestBusyLogKeepsSparesUntilItIsIdle(t *testing.T) {
 		truncateRepeatedly()
 		require.Len(t, log.spares.paths, maxSpareCount)
 	})
+}
+
+func TestLogOutlivesAnEarlierFailureToCreateASpare(t *testing.T) {
+	var failureCount atomic.Int64
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isSpare := operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, spareSuffix)
+		if isSpare && failureCount.Add(-1) >= 0 {
+			return syscall.EMFILE
+		}
+		return nil
+	}))
+	log, err := Create(fs, testDirectory)
+	require.NoError(t, err)
+	defer log.Close()
+	failureCount.Store(1)
+	for index := uint64(1); len(log.segments) < 3; index++ {
+		log.Append(nil, []*raftpb.Entry{newEntry(index, 1)})
+		require.NoError(t, log.Sync())
+		log.awaitBackgroundSteps()
+	}
+	require.Negative(t, failureCount.Load())
 }

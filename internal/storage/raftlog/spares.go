@@ -31,6 +31,8 @@ const (
 type sparePool struct {
 	// preparation is nil or the latest creation of a file. Only the writer uses it.
 	preparation *backgroundStep
+	// isPreparationEarly means that it began while the segment had room.
+	isPreparationEarly bool
 
 	mutex sync.Mutex
 	// paths lists the files that are ready.
@@ -83,8 +85,12 @@ func (l *Log) newSparePath() string {
 	return l.fs.PathJoin(l.directory, fmt.Sprintf("%016x%s", rand.Uint64(), spareSuffix))
 }
 
-// prepareSpareIfNeeded precedes the write of l.record to active. A running or failed attempt prevents another.
+// prepareSpareIfNeeded precedes the write of l.record to active. A running attempt prevents another. One that has
+// failed early is repeated once the segment is full, because its cause may have ended long before.
 func (l *Log) prepareSpareIfNeeded(active *segment) {
+	if l.spares.isPreparationEarly && l.isLastRecord(active) && l.spares.preparation.isDone() {
+		l.spares.preparation = nil
+	}
 	// Journaled operations make the record large, but it took many syncs to collect them.
 	leadSize := int64(spareLeadCount*(len(l.record)-len(l.journaled)) + 2*len(l.journaled))
 	if active.capacity-active.size > max(active.capacity/2, leadSize) || !l.spares.preparation.hasSucceeded() {
@@ -97,6 +103,7 @@ func (l *Log) prepareSpareIfNeeded(active *segment) {
 	for capacity < leadSize {
 		capacity *= 2
 	}
+	l.spares.isPreparationEarly = !l.isLastRecord(active)
 	l.spares.preparation = startBackgroundStep(func() error {
 		path := l.newSparePath()
 		if err := createSpare(l.fs, path, min(capacity, maxSegmentCapacity)); err != nil {
