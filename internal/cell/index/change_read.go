@@ -160,17 +160,21 @@ func (r *changeRead) checkSegment(segment *changecursor.Segment) error {
 
 // belongsToHistory reports whether no recovery has followed the issue of segment.
 func (r *changeRead) belongsToHistory(segment changecursor.Segment) (bool, error) {
+	isCurrent := segment.HistoryID == r.scope.HistoryID
 	if !segment.HasStarted() {
-		return r.scope.ResumeTime <= segment.StartTime, nil
+		isCurrent = r.scope.ResumeTime <= segment.StartTime
 	}
-	// A merge gives its new history to a span of one bucket.
-	if segment.HistoryID == r.scope.HistoryID || r.scope.Span.First != r.scope.Span.Last {
-		return segment.HistoryID == r.scope.HistoryID, nil
+	// A merge can change both values of the scope, for a span of one bucket.
+	if isCurrent || r.scope.Span.First != r.scope.Span.Last {
+		return isCurrent, nil
 	}
 	var bucket bucketReader
 	r.cost += changeSeekCost
 	if err := bucket.loadRecord(r.view, r.scope.Span.Start()); err != nil {
 		return false, err
+	}
+	if !segment.HasStarted() {
+		return bucket.findRangeBounds(segment.Span, r.scope.ResumeTime).resumeTime <= segment.StartTime, nil
 	}
 	floors, err := bucket.feed.decodeFloors()
 	return floors.continuesHistory(segment.Span, segment.HistoryID, r.scope.HistoryID), err

@@ -140,8 +140,15 @@ func TestCursorSurvivesTheMergeOfARecoveredPartition(t *testing.T) {
 		for _, request := range requests {
 			require.Empty(t, p.writer.readChangedKeys(t, request))
 		}
+		// This reader has only the start times of a first call.
+		end, err := changecursor.Parse(requests[0].Cursor)
+		require.NoError(t, err)
+		unreached := &cellindexv1.ReadChangesRequest{
+			Account: bulkName, Bucket: bulkName, Cursor: end.RewindToOldest().Encode(),
+		}
 		require.NoError(t, putKey(t.Context(), p.writer.client, "z"))
 		b.runOperation(cellindexv1.Operation_MERGE_BUCKET, "m")
+		require.Contains(t, p.writer.readChangedKeys(t, unreached), "z")
 		for _, request := range requests {
 			require.Equal(t, []string{"z"}, p.writer.readChangedKeys(t, request))
 		}
