@@ -79,7 +79,7 @@ func describeStagedStore(ctx context.Context, reader kv.Reader) (*peerpb.StageRe
 	if err != nil {
 		return nil, err
 	}
-	isOwned := func(start routing.Position) bool { return replica.State.FindOwned(start) != nil }
+	isOwned := func(start routing.Position) bool { return replica.FindOwned(start) != nil }
 	response.Partitions, err = index.DescribeStagedPartitions(reader, isOwned)
 	return response, err
 }

@@ -76,7 +76,8 @@ func (r *bucketRecord) listMergedRanges(span routing.Span, resumeTime time.Durat
 	whole := rangeBounds{r.delivered.last.chunk, r.lastDisownedChunk, resumeTime}
 	d := decoder{remaining: r.lastMerge.encodedRanges}
 	for d.hasMore() {
-		next := mergedRange{d.readString(), rangeBounds{d.readSequence(), d.readSequence(), time.Duration(d.readInteger())}}
+		next := mergedRange{startKey: d.readString()}
+		next.rangeBounds = rangeBounds{d.readSequence(), d.readSequence(), time.Duration(d.readInteger())}
 		// A value from after the merge applies to all keys.
 		if whole.lastDeliveredChunk > r.lastMerge.sequence {
 			next.lastDeliveredChunk = whole.lastDeliveredChunk
