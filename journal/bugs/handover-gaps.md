@@ -1,0 +1,21 @@
+# A handover was missing, or stopped a bucket without a recovery
+
+**Found** by an independent tester of the clients, before the [handover](lost-demotion.md) was released.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A cutover from a restored copy let a third region free the original's bytes | Only the bucket's role was checked | `RecordHandover` is refused until the copy's garbage is resumed |
+| A copy from before a cutover was resumed as a second owner | It compared only the source's released garbage | `garbage resume` adopts the listed handovers of the source's backup. Further unlisted ones make the locations unverified |
+| The previous release's command cut over on new nodes | Only the client records the handover | A cell with protocol version 6 refuses its demotion, which has a checkpoint and no `if_revision` |
+| Nodes of the previous release would ignore a handover | It was written for protocol version 5 | It is refused until every answering node and every cell has version 6 |
+| A merge stopped all writes after an abandoned cutover | Two histories merge into a new one, which the handover does not list | That merge is refused until the next demotion |
+
+A cell could require the handover itself in its settings. But `RecordHandover` deliberately waits for no cell, so each
+demotion would be retried until the settings arrive. Raising the demotion count in the merge would hide the loss of a
+running cutover's demotion.
+
+**Cost.** No cutover and no `--overwrite` of an owner during the upgrade. A merge between a running cutover's read of the
+histories and the arrival of its handover can still stop the bucket until `bucket promote`.
+
+**Tests.** `TestRestoredCopyHandsOverOnlyWhatItOwns`, `TestReplicatorWithoutRevisionsDemotesOnlyAnEmptyBucket`,
+`TestHandoverWaitsForTheUpgradeOfEveryCell` and `TestMergeAfterAnAbandonedHandoverStopsNoWrite`.
