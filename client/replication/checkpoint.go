@@ -47,8 +47,12 @@ func decodeCheckpoint(standby *cellindexv1.BucketStandby) (decoded checkpoint) {
 	if json.Unmarshal(standby.GetCheckpoint(), &decoded) != nil {
 		return checkpoint{}
 	}
-	if len(decoded.SourceHistoryIDs) == 0 { // Protocol version 5 stored none, which proves no later history.
+	// Protocol version 5 stored neither, which proves no history but the first.
+	if len(decoded.SourceHistoryIDs) == 0 {
 		decoded.SourceHistoryIDs = []uint64{0}
+	}
+	if decoded.IsDemoted && len(decoded.DemotedHistoryIDs) == 0 {
+		decoded.DemotedHistoryIDs = []uint64{0}
 	}
 	return decoded
 }

@@ -25,7 +25,7 @@ type bucketPair struct {
 	sourceHistoryIDs, destinationHistoryIDs []uint64
 }
 
-// fetchPair sets no history IDs.
+// fetchPair leaves the history IDs to addHistoryIDs.
 func (r *replicator) fetchPair(ctx context.Context) (pair bucketPair, err error) {
 	// A cutover changes the source first, so only a later read of the source explains the destination's role.
 	pair.destination, err = r.fetchState(ctx, r.Destination)
@@ -37,6 +37,13 @@ func (r *replicator) fetchPair(ctx context.Context) (pair bucketPair, err error)
 		r.hasSeenSource = err == nil
 	}
 	return pair, err
+}
+
+func (r *replicator) addHistoryIDs(ctx context.Context, pair *bucketPair) (err error) {
+	if pair.sourceHistoryIDs, err = r.fetchHistoryIDs(ctx, r.Source); err == nil && pair.destination != nil {
+		pair.destinationHistoryIDs, err = r.fetchHistoryIDs(ctx, r.Destination)
+	}
+	return err
 }
 
 // beginAttempt returns isComplete if an earlier one has finished the cutover.
@@ -51,7 +58,7 @@ func (r *replicator) beginAttempt(ctx context.Context) (isComplete bool, _ error
 	if err := r.checkSourceRole(pair.source); err != nil {
 		return false, err
 	}
-	if pair.sourceHistoryIDs, err = r.fetchHistoryIDs(ctx, r.Source); err != nil {
+	if err := r.addHistoryIDs(ctx, &pair); err != nil {
 		return false, err
 	}
 	if err := r.checkRepeatedCutover(pair); err != nil {
@@ -62,9 +69,6 @@ func (r *replicator) beginAttempt(ctx context.Context) (isComplete bool, _ error
 			return false, err
 		}
 		return r.beginAttempt(ctx)
-	}
-	if pair.destinationHistoryIDs, err = r.fetchHistoryIDs(ctx, r.Destination); err != nil {
-		return false, err
 	}
 	if err := r.loadCheckpoint(ctx, pair); err != nil {
 		return false, err

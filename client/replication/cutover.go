@@ -54,12 +54,14 @@ func (r *replicator) checkRepeatedCutover(pair bucketPair) error {
 	if !r.isReversed(pair.source) {
 		return nil
 	}
+	demoted := decodeCheckpoint(pair.source.Standby)
+	isRecoveredSince := !containsAll(demoted.SourceHistoryIDs, pair.destinationHistoryIDs)
 	switch destination := pair.destination; {
-	case !containsAll(decodeCheckpoint(pair.source.Standby).DemotedHistoryIDs, pair.sourceHistoryIDs):
+	case !containsAll(demoted.DemotedHistoryIDs, pair.sourceHistoryIDs):
 		return fmt.Errorf("%w: the source has been recovered since its demotion, and can lack the writes of %s. "+
 			"Replicate in the other direction, or promote the bucket with the latest writes",
 			ErrRefused, r.nameDestination())
-	case destination.GetHasLostDemotion() || destination.GetIsRoleUnconfirmed():
+	case destination.GetHasLostDemotion() || (destination.GetIsRoleUnconfirmed() && isRecoveredSince):
 		return fmt.Errorf("%w: a recovery can have lost a cutover from %s to a third region. If no other region owns "+
 			"the bucket, promote the one with the latest writes", ErrRefused, r.nameDestination())
 	case destination.GetStandby() != nil && destination.Standby.Source != r.nameSource():
@@ -192,7 +194,7 @@ func (r *replicator) cancelCutover(ctx context.Context) error {
 	if pair.source.Standby == nil {
 		return nil
 	}
-	if pair.sourceHistoryIDs, err = r.fetchHistoryIDs(ctx, r.Source); err != nil {
+	if err := r.addHistoryIDs(ctx, &pair); err != nil {
 		return err
 	}
 	if err := errors.Join(r.checkSourceRole(pair.source), r.checkRepeatedCutover(pair)); err != nil {

@@ -19,3 +19,11 @@ histories and the arrival of its handover can still stop the bucket until `bucke
 
 **Tests.** `TestRestoredCopyHandsOverOnlyWhatItOwns`, `TestReplicatorWithoutRevisionsDemotesOnlyAnEmptyBucket`,
 `TestHandoverWaitsForTheUpgradeOfEveryCell` and `TestMergeAfterAnAbandonedHandoverStopsNoWrite`.
+
+## Three more from the same tester and from a tester of the operator's tools
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| A later partition that had lost a promotion stayed unavailable, and no command showed it | Its new revision came from its own sequence, below the adopted one | It first raises its sequence to that | `TestLaterPartitionPublishesALostPromotionAboveTheAdoptedRevision` |
+| An interrupted cutover could not be repeated to a standby that had been recovered before it | Any recovery in an unlisted account counted | Only one since the source's demotion does | `TestCutoverIsRepeatedToAStandbyThatWasRecoveredBeforeIt` |
+| Nor could one that the previous release had begun | Its checkpoint has no history IDs | They default to the first history | `TestCutoverOfProtocolV5IsFinishedAfterTheUpgrade` |

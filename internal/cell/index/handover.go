@@ -131,6 +131,7 @@ func (b *bucketWriter) adoptStateAfterRecovery(received *peerpb.BucketState) err
 // becomeLostStandby changes the state under a higher revision, which the other partitions adopt.
 func (b *bucketWriter) becomeLostStandby() error {
 	b.setDemotionCount(max(b.demotionCount, b.demotionCheck.minDemotionCount))
+	b.raiseLastSequence(b.stateRevision) // An adopted revision is a sequence of the first partition.
 	b.recordStateChange()
 	return b.updateConfiguration(func(next *cellindexv1.BucketConfiguration) *cellindexv1.BucketConfiguration {
 		next.Standby = newLostStandby()

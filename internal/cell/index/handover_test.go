@@ -184,3 +184,18 @@ func TestReplicatorWithoutRevisionsDemotesOnlyAnEmptyBucket(t *testing.T) {
 	demotion.IfRevision = f.getStandby().Revision
 	f.executeRequest(demotion)
 }
+
+func TestLaterPartitionPublishesALostPromotionAboveTheAdoptedRevision(t *testing.T) {
+	f := newSplitFixture(t)
+	f.splitAt("m")
+	f.putVersion(newVersionPut("null", 2e15, "A")) // The first partition's revisions are ahead from now on.
+	f.putObject("z", "Z")
+	f.executeRequest(newDemotion())
+	earlier := f.copyCell(1)
+	f.executeRequest(newPromotion())
+	f.recoverCell(1, earlier)
+	f.maintainPartitions()
+	require.True(t, f.getStandby().HasLostDemotion)
+	f.executeRequest(&pb.PutBucketStandbyRequest{IfWriterId: lostWriterID})
+	f.putObject("z", "Y")
+}

@@ -86,27 +86,36 @@ type cutoverRun struct {
 // TestRandomCutovers interleaves the calls of replication commands with each other, and with writes, uploads,
 // collectors, splits, merges, restores and recoveries in both regions.
 func TestRandomCutovers(t *testing.T) {
-	runSeeds(t, []Config{separateCells}, func(t *testing.T, first *Region) {
-		config := separateCells
-		config.Seed = first.config.Seed + 1<<32
-		second := startRegion(t, config)
-		pair := newRegionPair(first, second, bulkName, bulkName)
-		r := &cutoverRun{t: t, random: first.Random, freed: map[string]bool{}}
-		for i, pair := range []regionPair{pair, pair.reverse()} {
-			r.regions[i] = &cutoverRegion{restoreProbe: startRestoreProbe(pair.source, cutoverRestoreWindow), pair: pair}
+	// A seed takes as long as three of the other tests.
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/3, 1); seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			config := separateCells
+			config.Seed = seed
+			Run(t, config, runRandomCutovers)
+		})
+	}
+}
+
+func runRandomCutovers(t *testing.T, first *Region) {
+	config := first.config
+	config.Seed += 1 << 32
+	pair := newRegionPair(first, startRegion(t, config), bulkName, bulkName)
+	r := &cutoverRun{t: t, random: first.Random, freed: map[string]bool{}}
+	for i, pair := range []regionPair{pair, pair.reverse()} {
+		r.regions[i] = &cutoverRegion{restoreProbe: startRestoreProbe(pair.source, cutoverRestoreWindow), pair: pair}
+	}
+	pair.reverse().callSource(&pb.DeleteBucketRequest{})
+	pair.putLocation(permanentKey, permanentKey)
+	r.checkRegions()
+	for step := range cutoverStepCount {
+		if step == cutoverStepCount/2 {
+			r.recoverCell()
 		}
-		pair.reverse().callSource(&pb.DeleteBucketRequest{})
-		pair.putLocation(permanentKey, permanentKey)
-		r.checkRegions()
-		for step := range cutoverStepCount {
-			if step == cutoverStepCount/2 {
-				r.recoverCell()
-			}
-			r.takeStep()
-		}
-		r.requireCutoverWorks()
-		t.Logf("the bucket has changed its region %d times", r.handoverCount)
-	})
+		r.takeStep()
+	}
+	r.requireCutoverWorks()
+	t.Logf("the bucket has changed its region %d times", r.handoverCount)
 }
 
 func (r *cutoverRun) drawRegion() *cutoverRegion { return r.regions[r.random.IntN(2)] }

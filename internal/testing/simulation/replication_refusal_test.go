@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -155,5 +156,48 @@ func TestMergeAfterAnAbandonedHandoverStopsNoWrite(t *testing.T) {
 		require.NoError(t, splitBucket{p.injector}.startOperation(pb.Operation_MERGE_BUCKET, "m"))
 		time.Sleep(time.Minute)
 		p.requireWritable()
+	})
+}
+
+func TestHandoverWaitsForTheUpgradeOfEveryCell(t *testing.T) {
+	t.Parallel()
+	Run(t, Config{StartsAtProtocolV4: true}, func(t *testing.T, region *Region) {
+		writer := newBulkWriter(region).client
+		request := &pb.RecordHandoverRequest{
+			Account: bulkName, Bucket: bulkName, DemotionCount: 1, HistoryIds: []uint64{0},
+		}
+		_, err := writer.RecordHandover(t.Context(), request)
+		require.ErrorContains(t, err, "finish the upgrade first")
+		region.FinishUpgrade()
+		region.WaitUntil("the handover is recorded", func(*pb.RegionStatus) bool {
+			_, err := writer.RecordHandover(t.Context(), request)
+			return err == nil
+		})
+	})
+}
+
+func TestCutoverOfProtocolV5IsFinishedAfterTheUpgrade(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		p.catchUp()
+		p.interruptCutoverAfterDemotion()
+		standby := p.getSourceStandby()
+		standby.Checkpoint = fmt.Appendf(nil, `{"sourceBucketId":%q,"isDemoted":true}`,
+			p.reverse().fetchSourceState().BucketId)
+		p.callSource(&pb.PutBucketStandbyRequest{IfWriterId: standby.WriterId, Standby: standby})
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		p.requireEqualBuckets()
+	})
+}
+
+func TestCutoverIsRepeatedToAStandbyThatWasRecoveredBeforeIt(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, p *cutoverProbe) {
+		p.fillHandoverList()
+		p.cutOver()
+		p.loseWrites(func() {})
+		require.True(t, p.pair.fetchSourceState().IsRoleUnconfirmed)
+		backward := p.pair.reverse()
+		backward.catchUp()
+		backward.interruptCutoverAfterDemotion()
+		require.NoError(t, backward.run(t.Context(), replication.CutOver))
 	})
 }

@@ -21,7 +21,7 @@ LostDemotionOverwritesTheOwner:
 
 RecoveredSourceRepeatsItsCutover:
   package: client/replication
-  original: 'case !containsAll(decodeCheckpoint(pair.source.Standby).DemotedHistoryIDs, pair.sourceHistoryIDs):'
+  original: 'case !containsAll(demoted.DemotedHistoryIDs, pair.sourceHistoryIDs):'
   replacement: 'case false:'
   test_package: internal/testing/simulation
   tests: TestLostPromotionIsRepeatedOnlyFromTheLaterOwner
@@ -142,8 +142,8 @@ ImportPassesTheCheckpoint:
 
 RepeatedCutoverPromotesARecoveredStandby:
   package: client/replication
-  original: '|| destination.GetIsRoleUnconfirmed()'
-  replacement: ''
+  original: 'destination.GetIsRoleUnconfirmed() &&'
+  replacement: 'false &&'
   test_package: internal/testing/simulation
   tests: TestRepeatedCutoverPromotesNoRecoveredStandbyThatHasPassedTheBucketOn
 
