@@ -52,7 +52,7 @@ func (r *replicator) beginAttempt(ctx context.Context) (isComplete bool, _ error
 	if err != nil {
 		return false, err
 	}
-	if r.Mode == CutOver && r.isCutOver(pair) {
+	if r.Mode == CutOver && r.isReversed(pair.source) && pair.isDestinationPromoted() {
 		return true, r.confirmCutover(ctx, pair)
 	}
 	if err := r.checkSourceRole(pair.source); err != nil {

@@ -13,13 +13,14 @@ import (
 // source's, and promotes the destination only if that still has its ID. Of two opposite cutovers one therefore fails.
 // The source is promoted again only with a revision from before such a replacement of the destination's ID.
 
-// isCutOver reports whether the source is a standby of the destination, which a promotion has made an owner.
-func (r *replicator) isCutOver(pair bucketPair) bool {
-	return r.isReversed(pair.source) && pair.destination != nil && pair.destination.Standby == nil &&
-		pair.destination.DemotionCount >= decodeCheckpoint(pair.source.Standby).SourceDemotionCount
+// isDestinationPromoted requires a source that is a standby of the destination. A recovery to a time before the
+// destination's demotion also leaves an owner, but with a lower count. A node of protocol version 5 reports none.
+func (p bucketPair) isDestinationPromoted() bool {
+	return p.destination != nil && p.destination.Standby == nil && (p.destination.Revision == nil ||
+		p.destination.DemotionCount >= decodeCheckpoint(p.source.Standby).SourceDemotionCount)
 }
 
-// confirmCutover requires isCutOver.
+// confirmCutover requires isDestinationPromoted.
 func (r *replicator) confirmCutover(ctx context.Context, pair bucketPair) error {
 	if err := r.checkDestinationID(pair); err != nil {
 		return err

@@ -361,8 +361,8 @@ func (r *cutoverRun) collectGarbage() {
 			r.freed[location] = true
 			for _, state := range r.restorable {
 				isRestorable := time.Since(state.endTime) < cutoverRestoreWindow-time.Second
-				require.False(r.t, isRestorable && slices.Contains(slices.Collect(maps.Values(state.content)), location),
-					"a restore can reference %s", location)
+				isReferenced := slices.Contains(slices.Collect(maps.Values(state.content)), location)
+				require.False(r.t, isRestorable && isReferenced, "a restore can reference %s", location)
 			}
 		}
 	}

@@ -84,7 +84,7 @@ RefusedCutoverCreatesABucket:
 
 RecoveredDestinationCountsAsPromoted:
   package: client/replication
-  original: '>= decodeCheckpoint(pair.source.Standby).SourceDemotionCount'
+  original: '>= decodeCheckpoint(p.source.Standby).SourceDemotionCount'
   replacement: '>= 0'
   test_package: internal/testing/simulation
   tests: TestDestinationThatIsRecoveredToItsCreationIsFilledAgain
