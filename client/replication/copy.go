@@ -26,7 +26,7 @@ func (r *replicator) copyChunk(ctx context.Context) error {
 		return err
 	}
 	r.progress.TotalCount = countVersions(usage)
-	startTime := time.Now()
+	endTime := time.Now().Add(chunkDuration)
 	r.reportProgress()
 	var differences batch
 	applyDifferences := func() error {
@@ -40,11 +40,16 @@ func (r *replicator) copyChunk(ctx context.Context) error {
 		return err
 	}
 	var nextKey, previousKey string
+	readTime := time.Now()
 	for step, err := range r.compareKeys(ctx, &cellindexv1.KeyRange{Start: r.checkpoint.NextKey}) {
 		if err != nil {
 			return err
 		}
-		if step.key != previousKey && previousKey != "" && time.Since(startTime) >= chunkDuration {
+		if readDuration := time.Since(readTime); previousKey == "" && readDuration > chunkDuration/2 {
+			// The next chunk would read the rest of these windows again, and also have no time left.
+			endTime = time.Now().Add(readDuration)
+		}
+		if step.key != previousKey && previousKey != "" && !time.Now().Before(endTime) {
 			nextKey = step.key
 			break
 		}

@@ -15,6 +15,10 @@ under 64 KiB, and one with 1,000 random letters in each boundary under 768 KiB.
 | Give idle neighbors one position | It does nothing for partitions that all have writes |
 | Compress every cursor | A follower of 8,192 cells would pay for it with each page, and an earlier router would refuse them all |
 
+**A second cause.** The case then showed that the replicator copied one key every 6 s. Its first window of an export of 1,024 partitions took longer than a chunk's 2 s,
+so each chunk ended after one key, and the next read the window again. A chunk whose windows take over a second now gets as long again to compare them.
+`TestCopyOfManyPartitionsReadsItsExportOnce` failed before.
+
 **Cost.** One compression for each page of such a reader. A router of the previous release refuses a compressed cursor.
 
 **Tests.** `TestCursorOfAThousandLongBoundariesIsCompressed` and `TestCompressedCursorOfNoOrTooManyBytesIsRefused`.
