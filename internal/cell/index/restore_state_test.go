@@ -9,6 +9,7 @@ import (
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // splitRestore takes the part of the directing node and of the leaders.
@@ -265,4 +266,21 @@ func TestPartitionThatHasAdoptedAFinishedRestoreDoesNotReopenIt(t *testing.T) {
 	f.recoverCell(1, survivor)
 	f.maintainPartitions()
 	require.Nil(t, f.findUnfinishedRestore())
+}
+
+func TestKnownIssuePartitionFromBeforeItsSplitReopensNoRestore(t *testing.T) {
+	f := newSplitFixture(t)
+	f.identifierStep = 1000
+	f.putObject("z", "old-z")
+	earlier := f.copyBucket()
+	f.putObject("z", "new-z")
+	beforeSplit := f.copyCell(0)
+	f.splitAt("m")
+	f.moveSpan(f.spans[0], f.cells[1])
+	f.moveSpan(f.spans[1], f.cells[0])
+	f.newSplitRestore(earlier).runAllPhases()
+	f.recoverCell(0, beforeSplit)
+	f.maintainPartitions()
+	require.Equal(t, "new-z", string(f.getObject("z", "").Location))
+	knownissue.ExpectFailure(t, "forgotten-split-hides-restore", f.findUnfinishedRestore() == nil)
 }
