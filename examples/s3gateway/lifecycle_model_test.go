@@ -33,8 +33,8 @@ func generateRules(random *rand.Rand) (rules []modelRule) {
 		if rule == (modelRule{isDisabled: rule.isDisabled, prefix: rule.prefix}) || random.IntN(3) > 0 {
 			rule.noncurrentDays, rule.keptCount = 1+random.IntN(20), random.IntN(3)
 		}
-		if !rule.removesMarkers && random.IntN(3) == 0 {
-			rule.needsTag, rule.sizeAbove = random.IntN(2) == 0, random.IntN(2)
+		if !rule.removesMarkers && random.IntN(2) == 0 {
+			rule.needsTag, rule.sizeAbove = random.IntN(4) > 0, random.IntN(2)
 		}
 		rules = append(rules, rule)
 	}

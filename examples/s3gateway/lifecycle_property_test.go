@@ -117,14 +117,14 @@ func (r *lifecycleTrial) writeRandomly(key string) {
 			r.putRandomRules()
 		case choice == 1:
 			r.putRandomVersioning()
-		case choice < 8:
+		case choice < 6:
 			r.deleteEntry(key, "")
-		case choice < 24:
+		case choice < 19:
 			r.deleteEntry(key, chosen.VersionId)
-		case choice < 30 && !chosen.DeleteMarker:
+		case choice < 32 && !chosen.DeleteMarker:
 			requireResult(r.PutObjectTagging(r.t.Context(), &cellindexv1.PutObjectTaggingRequest{
 				Account: testAccount, Bucket: r.bucket.Name, Key: key, VersionId: chosen.VersionId,
-				Tags: trialTags[r.random.IntN(2)],
+				Tags: trialTags[1-len(chosen.Details.GetTags())],
 			}))(r.t)
 		default:
 			requireResult(r.PutObject(r.t.Context(), &cellindexv1.PutObjectRequest{
