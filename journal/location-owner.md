@@ -27,7 +27,7 @@ Freeing is irreversible, so three cases keep the bytes:
 - The label's own bucket ID is sent, never the present one. A gateway that is started against another region with the same bucket names then gets `NO_SUCH_BUCKET`.
 
 **Other writes.** A copy and a part get new bytes and the label of the key that they write, and a completion keeps the key. A relocation has the same owner. Its copy can be the only one
-after a recovery that accepted freed locations, so the manual says to repeat the call before resolving; the gateway never relocates. An import under another name changes the owner,
+after a recovery that accepted freed locations, so [it stays pending](bugs/relocated-copy-freed.md) until the call is repeated; the gateway never relocates. An import under another name changes the owner,
 which `--relabel` records.
 
 **Cost.** The gateway keeps a second file per blob, syncs one more directory per write, and reads the label for each blob that it opens. A PUT makes two calls to the index instead of three.

@@ -31,7 +31,8 @@ lower, which ends retentions. A majority has not passed the upper, which starts 
   Advancing the lower bound by the leader's monotonic clock would save that round trip, but let one clock end a retention early.
 - `DeleteObjects` gets its own reading before its first entry, because an evaluation cannot be rolled back.
 - If the first two answers differ by over 1 s, the third voter gets 250 ms. Otherwise a leader that is a year ahead
-  would give compliance retentions an extra year, which nobody can undo. With that voter down it still does.
+  would give compliance retentions an extra year, which nobody can undo. With that voter down,
+  [other nodes decide](bugs/default-retention-too-long.md).
 - The first draft took a majority of the present voters. After `cell recover` that is one clock. It now needs two.
 
 ## Paths other than deletion

@@ -135,7 +135,8 @@ func TestBucketDocuments(t *testing.T) {
 	})
 
 	t.Run("replies follow a change of the rules", func(t *testing.T) {
-		require.Equal(t, 200, putRules("\ufeff"+xml.Header+formatRules("\r\n <ID>a b</ID>"+expireAfterThreeDays)+"\r\n"))
+		require.Equal(t, 200,
+			putRules("\ufeff"+xml.Header+formatRules("\r\n <ID>a b</ID>"+expireAfterThreeDays)+"\r\n"))
 		stored := requireResult(h.s3.GetBucketLifecycleConfiguration(ctx, getRules))(t)
 		require.EqualValues(t, 3, *stored.Rules[0].Expiration.Days)
 		expiration := requireResult(h.putObject("k", "A", s3.PutObjectInput{}))(t).Expiration

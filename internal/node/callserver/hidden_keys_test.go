@@ -21,7 +21,8 @@ func TestReplyHasOnlyTheBoundariesOfTheCallersAccounts(t *testing.T) {
 		routing.NewSpan(routing.Position{}, boundary), routing.NewSpan(boundary, routing.EndPosition),
 		routing.NewSpan(boundary.Key.Start(), boundary),
 	} {
-		handoff, err := (&peerpb.Handoff{Records: ownership.EncodeRecords([]ownership.Record{{Span: span}})}).MarshalVT()
+		records := ownership.EncodeRecords([]ownership.Record{{Span: span}})
+		handoff, err := (&peerpb.Handoff{Records: records}).MarshalVT()
 		require.NoError(t, err)
 		original := &callpb.Reply{Span: span.Proto(), Error: &cellindexv1.Error{Redirect: &cellindexv1.Redirect{
 			Span: span.Proto(), Cell: 2, Proof: append(make([]byte, sha256.Size), handoff...),

@@ -83,7 +83,8 @@ func (s *Store) buildUpdate(
 		return omitControlBackup(update)
 	}
 	// A delta cannot describe a change of placeholders, which are numbered.
-	if slices.ContainsFunc(update.Deltas, func(d *cellindexv1.RoutingMapDelta) bool { return !visibility.ShowsDelta(d) }) {
+	isHidden := func(delta *cellindexv1.RoutingMapDelta) bool { return !visibility.ShowsDelta(delta) }
+	if slices.ContainsFunc(update.Deltas, isHidden) {
 		update = s.UpdateFor(routing.Version{})
 	}
 	if update = omitControlBackup(update); update.Full != nil {

@@ -91,7 +91,8 @@ func TestConnectionEndsWithTheTrustInItsCertificate(t *testing.T) {
 				client, server := newWatchedPeer(t, authority, 3*time.Minute), newWatchedPeer(t, authority, time.Hour/2)
 				getOpenConnections := openEveryKindOfConnection(t, client, server)
 				allOpen := map[string]bool{"stream": true, "gRPC": true, "HTTPS": true}
-				for _, harmless := range []string{string(successor.Certificate) + string(authority.Certificate), "damaged"} {
+				both := string(successor.Certificate) + string(authority.Certificate)
+				for _, harmless := range []string{both, "damaged"} {
 					client.writeAuthorities(t, []byte(harmless))
 					server.writeAuthorities(t, []byte(harmless))
 					require.Equal(t, allOpen, getOpenConnections())
