@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func (f *splitFixture) trimAllChanges(key string) { f.applyTrim(f.planTrim(key, time.Hour, 0)) }
@@ -159,8 +161,15 @@ func TestMergesOfManyPartitionsKeepTheRecordSmall(t *testing.T) {
 	for i := range 2 * maxFloorCount {
 		f.splitAt(fmt.Sprintf("%02d", i))
 	}
-	reader := startReader(f.newBucketReader())
+	f.spans[0].skippedTime = time.Hour
+	f.putKeys("!")
+	running, stopped := startReader(f.newBucketReader()), startReader(f.newBucketReader())
 	f.mergeAll()
 	f.requireFloorCount(maxFloorCount)
-	reader.requireChanges("")
+	running.requireChanges("")
+
+	f.trimAllChanges("")
+	running.requireChanges("")
+	_, err := stopped.tryCatchUp()
+	knownissue.ExpectFailure(t, "many-merges-end-cursor", errors.Is(err, pb.Error_CHANGES_LOST))
 }
