@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -53,12 +51,11 @@ func newMapPoller(config Config, dialer transport.Dialer) *mapPoller {
 	if config.MapCacheFile != "" {
 		cacheFile = mapstore.LocalFile(config.MapCacheFile)
 	}
-	dialer.GRPCOptions = []grpc.DialOption{transport.WithSlowRedial()}
 	return &mapPoller{
 		store:           mapstore.Open(mapstore.Config{}),
 		cacheFile:       cacheFile,
 		stopCacheWriter: func() {},
-		pool:            transport.NewPool(dialer),
+		pool:            transport.NewSlowRedialPool(dialer),
 		endpoints:       slices.Clone(config.Endpoints),
 		zone:            config.Zone,
 		pollSignal:      make(chan struct{}, 1),

@@ -9,9 +9,12 @@ connections that nothing else used.
 
 | Option | Decision |
 |---|---|
-| Replace a failed connection in the pool | Other callers hold it, and their calls would fail |
 | No reset | A client redials only every few seconds, so it would find a returning node that much later |
-| Reset only a connection that has failed | Kept, in `Pool.GetAndRedial`. Its one subchannel exists, and stays until the connection is idle |
+| Reset only a connection that has failed | The first fix. The idle timeout could still replace the map between the test of the state and the reset |
+| Make a canceled call first, which delays the idle timeout | It only narrows the race to a process that is paused for a minute |
+| **Kept:** replace a failed connection, in the map poller's own pool | Nothing calls `ResetConnectBackoff`. A shared pool, whose callers hold connections, redials within 0.5 s by itself |
 
-The idle timeout can still replace the map between the test of the state and the reset, which are adjacent statements.
-Only a fix in gRPC removes that.
+**Cost.** A poll of an address that has failed waits for its dial, where it used to fail at once and leave the result to the next poll. A command or a joining node can
+find a returning endpoint up to 0.5 s later.
+
+**Test.** `TestRedialDoesNotRaceWithTheIdleTimeout` has an idle timeout of 200 µs. The race detector failed the first fix in 5 of 5 runs.

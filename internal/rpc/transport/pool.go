@@ -35,8 +35,9 @@ const (
 // peer by keepalive, and reconnects within about half a second of the peer's
 // return. Calls fail at once while the peer is known to be unreachable.
 type Pool struct {
-	dialer  Dialer
-	options []grpc.DialOption
+	dialer        Dialer
+	options       []grpc.DialOption
+	redialsSlowly bool
 
 	mutex sync.Mutex
 	// connections is nil after Close.
@@ -73,13 +74,17 @@ func NewPool(dialer Dialer) *Pool {
 	}
 }
 
-// WithSlowRedial makes a connection redial every handshakeTimeout, or at GetAndRedial. It suits a
-// caller that can use any of many addresses, each of which is redialed until grpcIdleTimeout.
-func WithSlowRedial() grpc.DialOption {
-	return grpc.WithConnectParams(grpc.ConnectParams{
+// NewSlowRedialPool returns a pool that redials every handshakeTimeout, or at GetAndRedial. It suits a caller that
+// can use any of many addresses, each of which is redialed until grpcIdleTimeout. That caller must get the
+// connection anew for each call.
+func NewSlowRedialPool(dialer Dialer) *Pool {
+	pool := NewPool(dialer)
+	pool.redialsSlowly = true
+	pool.options = append(pool.options, grpc.WithConnectParams(grpc.ConnectParams{
 		Backoff:           backoff.Config{BaseDelay: handshakeTimeout, Multiplier: 1, MaxDelay: handshakeTimeout},
 		MinConnectTimeout: 3 * MaxRoundTrip, // TCP, TLS and HTTP/2 each take a round trip.
-	})
+	}))
+	return pool
 }
 
 // Get returns the connection to address. It performs no I/O. The caller must
@@ -106,15 +111,17 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 	return connection, nil
 }
 
-// GetAndRedial is like Get, and ends the backoff of a connection whose last attempt has failed.
+// GetAndRedial is like Get. In a pool of NewSlowRedialPool, it replaces a connection whose last attempt has failed.
+// In gRPC 1.85, ResetConnectBackoff instead iterates over a map without its lock, which can end the process.
 func (p *Pool) GetAndRedial(address string) (*grpc.ClientConn, error) {
-	connection, err := p.Get(address)
-	// gRPC 1.85 iterates over the subchannels without its lock, which ends the process if another call
-	// starts the connection meanwhile. A connection that has failed already has its one subchannel.
-	if err == nil && connection.GetState() == connectivity.TransientFailure {
-		connection.ResetConnectBackoff()
+	p.mutex.Lock()
+	failed := p.connections[address]
+	if p.redialsSlowly && failed != nil && failed.GetState() == connectivity.TransientFailure {
+		delete(p.connections, address)
+		defer failed.Close()
 	}
-	return connection, err
+	p.mutex.Unlock()
+	return p.Get(address)
 }
 
 // CloseOthers closes all connections but the one to keptAddress, and fails their calls.

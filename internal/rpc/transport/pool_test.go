@@ -2,9 +2,11 @@ package transport_test
 
 import (
 	"fmt"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -18,8 +20,7 @@ import (
 func TestRedialEndsTheBackoffOfAFailedConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := transporttest.NewNetwork()
-		options := []grpc.DialOption{transport.WithSlowRedial()}
-		pool := transport.NewPool(transport.Dialer{Network: network, GRPCOptions: options})
+		pool := transport.NewSlowRedialPool(transport.Dialer{Network: network})
 		defer pool.Close()
 		connection, err := pool.Get("node:1")
 		require.NoError(t, err)
@@ -31,8 +32,9 @@ func TestRedialEndsTheBackoffOfAFailedConnection(t *testing.T) {
 		require.NoError(t, err)
 		server.Serve()
 		defer server.Stop()
-		_, err = pool.GetAndRedial("node:1")
+		connection, err = pool.GetAndRedial("node:1")
 		require.NoError(t, err)
+		connection.Connect()
 		synctest.Wait()
 		require.Equal(t, connectivity.Ready, connection.GetState())
 	})
@@ -40,7 +42,7 @@ func TestRedialEndsTheBackoffOfAFailedConnection(t *testing.T) {
 
 // The race detector finds the failure.
 func TestRedialDoesNotRaceWithTheStartOfAConnection(t *testing.T) {
-	pool := transport.NewPool(transport.Dialer{Network: transporttest.NewNetwork()})
+	pool := transport.NewSlowRedialPool(transport.Dialer{Network: transporttest.NewNetwork()})
 	defer pool.Close()
 	for i := range 100 {
 		address := fmt.Sprint("node:", i)
@@ -54,4 +56,23 @@ func TestRedialDoesNotRaceWithTheStartOfAConnection(t *testing.T) {
 		})
 		calls.Wait()
 	}
+}
+
+// The race detector finds the failure. The short timeout lets a connection become idle during a redial.
+func TestRedialDoesNotRaceWithTheIdleTimeout(t *testing.T) {
+	options := []grpc.DialOption{grpc.WithIdleTimeout(200 * time.Microsecond)}
+	pool := transport.NewSlowRedialPool(transport.Dialer{Network: transporttest.NewNetwork(), GRPCOptions: options})
+	defer pool.Close()
+	var callers sync.WaitGroup
+	for range 16 {
+		callers.Go(func() {
+			for range 2000 {
+				connection, err := pool.GetAndRedial("node:1")
+				assert.NoError(t, err)
+				connection.Connect()
+				runtime.Gosched()
+			}
+		})
+	}
+	callers.Wait()
 }
