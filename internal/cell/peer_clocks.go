@@ -14,14 +14,15 @@ import (
 const maxRetentionExcess = time.Minute
 
 var errClocksDisagree = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, "a default retention needs the time, "+
-	"but the clocks of the cell's voters differ by over 1m and no other node answers; correct the wrong clock")
+	"but the clocks of the cell's voters differ by over 1m and no third failure domain confirms one; "+
+	"correct the wrong clock")
 
-// PeerClocks estimates the wall clocks of some other nodes, without a call.
+// PeerClocks estimates the wall clocks of some other failure domains, without a call.
 type PeerClocks interface {
-	// GetReachedTime returns a time that most of those nodes, and at least two, have reached. It can be zero.
+	// GetReachedTime returns a time that most of those domains have reached, or zero if none is known.
 	GetReachedTime() time.Time
-	// EstimateTime returns the median clock of those that are not among excludedNodes.
-	EstimateTime(excludedNodes []string) (_ time.Time, isKnown bool)
+	// FindLatestTime returns the fastest clock of those that contain none of excludedNodes.
+	FindLatestTime(excludedNodes []string) (_ time.Time, isKnown bool)
 }
 
 // correctSlowClock keeps a leader whose clock is behind from making new versions old enough to expire.
@@ -34,8 +35,9 @@ func (c *Config) correctSlowClock(wallTime time.Time) time.Time {
 	return wallTime
 }
 
-// verifyUpperBound lets other nodes choose between the bounds, if the voters that have answered disagree.
-// A default retention that starts at a clock which is ahead could never be shortened.
+// verifyUpperBound lets other failure domains choose between the bounds, if the voters that have answered disagree.
+// A default retention that starts too late can never be shortened. One that starts too early protects nothing,
+// so the lower bound needs all of those domains.
 func (c *Config) verifyUpperBound(bounds index.MajorityTime, timesByNode map[string]int64) (upperMs int64) {
 	if bounds.UpperMs-bounds.LowerMs <= maxRetentionExcess.Milliseconds() {
 		return bounds.UpperMs
@@ -43,7 +45,7 @@ func (c *Config) verifyUpperBound(bounds index.MajorityTime, timesByNode map[str
 	if c.PeerClocks == nil {
 		return index.UnknownUpperMs
 	}
-	estimate, isKnown := c.PeerClocks.EstimateTime(slices.Collect(maps.Keys(timesByNode)))
+	estimate, isKnown := c.PeerClocks.FindLatestTime(slices.Collect(maps.Keys(timesByNode)))
 	isNear := func(timeMs int64) bool {
 		return isKnown && estimate.Sub(time.UnixMilli(timeMs)).Abs() < maxRetentionExcess/2
 	}

@@ -14,7 +14,9 @@ type fixedPeerClock int64
 
 func (c fixedPeerClock) GetReachedTime() time.Time { return time.UnixMilli(int64(c)) }
 
-func (c fixedPeerClock) EstimateTime([]string) (time.Time, bool) { return c.GetReachedTime(), c != 0 }
+func (c fixedPeerClock) FindLatestTime([]string) (time.Time, bool) {
+	return c.GetReachedTime(), c != 0
+}
 
 func TestDefaultRetentionStartsOnlyAtATimeThatTwoClocksShow(t *testing.T) {
 	const lowerMs, upperMs = 1e12, 2e12

@@ -9,14 +9,19 @@ nobody can undo.
 
 **Cause.** Two answers give two bounds, and a default started at the upper one.
 
-**Fix.** If the bounds differ by over a minute, the median clock of the other nodes, which [gossip
-carries](lifecycle-trusts-clock.md), chooses one of them. If it is near neither, or no other node is known, the write
-fails with `UNAVAILABLE`.
+**Fix.** If the bounds differ by over a minute, the fastest clock of the failure domains without those voters, which
+[gossip carries](lifecycle-trusts-clock.md), chooses one of them. If it is near neither, or no such domain is known, the
+write fails with `UNAVAILABLE`.
 
 **Options.** The estimate itself is late by the delay of its message, so it only chooses between two voters' clocks. It
 never raises the lower bound: only a majority of voters ends a retention, which can therefore still end late.
 
-**Cost.** In a region of three nodes, these two faults together stop the writes that need a default retention.
+**First attempt.** It took the median of any seven nodes. An independent tester of the fix slowed one rack by 30 days
+while another was in maintenance: the slow voter's neighbors confirmed it, and 186 of 424 PUTs got a retention that had
+already ended, which was worse than the bug. `TestDomainsOfTheVotersNeverBreakTheirTie` covers that.
+
+**Cost.** If the leader has also restarted since the third domain failed, these faults stop the writes that need a
+default retention.
 
 **Test.** `TestOneWrongClockNeitherEndsNorShortensARetention` now requires the exact length,
 `TestDefaultRetentionStartsOnlyAtATimeThatTwoClocksShow`.

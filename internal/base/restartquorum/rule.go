@@ -60,6 +60,9 @@ func (r Rule) FindNodeInOtherDomain(self string, nodes []routing.Node) int {
 	})
 }
 
+// FindDomain returns the failure domain of node at the level over which the voters of a data cell are spread.
+func (r Rule) FindDomain(node string) routing.Domain { return r.topology.FindDomain(node, r.level) }
+
 // AddWitnesses returns peers and some further nodes, so that a quorum does not depend on the
 // members of one cell. It prefers the nodes that follow self by name, which spreads the load.
 func (r Rule) AddWitnesses(self string, peers []routing.Node, controlNodes []string) []routing.Node {

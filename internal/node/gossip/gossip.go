@@ -303,8 +303,9 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 
 func (a *Agent) observeState(state *peerpb.GossipState) {
 	a.config.Peers.recordState(state)
-	if state.GetUnixTimeMs() != 0 && state.Node != a.config.Self.Name {
-		a.config.Peers.Clocks.recordSample(state.Node, time.UnixMilli(state.UnixTimeMs))
+	if known := a.cachedWitnesses.Load(); state.GetUnixTimeMs() != 0 && known != nil {
+		a.config.Peers.Clocks.recordSample(
+			a.config.Self.Name, state.Node, time.UnixMilli(state.UnixTimeMs), known.rule.FindDomain)
 	}
 	if a.isNewerMap(routing.ParseVersion(state.GetRoutingMapVersion())) {
 		select {

@@ -2,26 +2,58 @@ package gossip
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-func TestOneFastClockNeverRaisesTheReachedTime(t *testing.T) {
+// recordRack records ten nodes of rack, as seen from the node own/1.
+func recordRack(clocks *PeerClocks, rack string, offset time.Duration) {
+	findDomain := func(node string) routing.Domain {
+		name, _, _ := strings.Cut(node, "/")
+		return routing.Domain{Name: name}
+	}
+	for number := range 10 {
+		clocks.recordSample("own/1", fmt.Sprint(rack, "/", number), time.Now().Add(offset).Round(0), findDomain)
+	}
+}
+
+func TestOneWrongDomainNeverChangesTheReachedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for wrongRack, offset := range map[string]time.Duration{"own": -time.Hour, "fast": time.Hour} {
+			var clocks PeerClocks
+			require.True(t, clocks.GetReachedTime().IsZero())
+			recordRack(&clocks, "first", 0)
+			require.WithinDuration(t, time.Now(), clocks.GetReachedTime(), 0)
+			for number := range 2 * maxClockSampleCount {
+				recordRack(&clocks, fmt.Sprint("rack-", number), 0)
+				recordRack(&clocks, wrongRack, offset)
+				time.Sleep(time.Hour)
+				require.WithinDuration(t, time.Now(), clocks.GetReachedTime(), 0)
+			}
+			require.Len(t, clocks.loadSamples().sorted, maxClockSampleCount)
+		}
+	})
+}
+
+func TestDomainsOfTheVotersNeverBreakTheirTie(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var clocks PeerClocks
-		for count := range 2 * maxClockSampleCount {
-			clocks.recordSample("fast", time.Now().Add(time.Hour).Round(0))
-			require.Equal(t, count == 0, clocks.GetReachedTime().IsZero())
-			clocks.recordSample(fmt.Sprint("node-", count), time.Now().Round(0))
-			time.Sleep(time.Second)
-			require.WithinDuration(t, time.Now(), clocks.GetReachedTime(), 0)
-			estimate, isKnown := clocks.EstimateTime([]string{"fast"})
-			require.True(t, isKnown)
-			require.WithinDuration(t, time.Now(), estimate, 0)
-		}
-		require.Len(t, clocks.loadSamples(), maxClockSampleCount)
+		voters := []string{"own/1", "slow/1"}
+		recordRack(&clocks, "own", -time.Hour)
+		recordRack(&clocks, "slow", -time.Hour)
+		_, isKnown := clocks.FindLatestTime(voters)
+		require.False(t, isKnown)
+
+		recordRack(&clocks, "correct", 0)
+		recordRack(&clocks, "second-slow", -time.Hour)
+		recordRack(&clocks, "third-slow", -time.Hour)
+		latest, _ := clocks.FindLatestTime(voters)
+		require.WithinDuration(t, time.Now(), latest, 0)
 	})
 }
