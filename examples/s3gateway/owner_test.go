@@ -105,6 +105,12 @@ func TestDeletionOfAnImportedCopyKeepsTheBytesOfItsSource(t *testing.T) {
 	requireResult(h.putObject("k", "abc", s3.PutObjectInput{}))(t)
 	h.runCLI("bucket", "export", testAccount+"/"+*testBucket, h.getPath("export"))
 	h.runCLI("bucket", "import", testAccount+"/copy", h.getPath("export"), "--accept-unverified-locations")
+	// An import of the source into another region leaves it with the bucket ID of the first in its labels.
+	blobs := blobStore{directory: h.getPath("objects")}
+	location := requireResult(os.ReadDir(blobs.getPath(blobsDirectory, "")))(t)[0].Name()
+	stale := requireResult(blobs.readLabel(ownersDirectory, location))(t)
+	stale.BucketID = strings.Repeat("0", 32) + "-1"
+	require.NoError(t, blobs.replaceLabel(ownersDirectory, location, stale))
 	h.startGateway(testAccount+"/copy", testAccount+"/copy")
 	h.deleteFromBucket("copy", "k")
 	h.waitUntilGarbageIsAcknowledged(h.connectToIndex(), "copy")

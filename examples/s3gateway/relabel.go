@@ -124,10 +124,19 @@ func (l label) hasSameOwner(other label) bool {
 
 // hasLostReference reports whether the index will never release location for earlier, as after a recovery.
 func (g *gateway) hasLostReference(ctx context.Context, location string, earlier label) (bool, error) {
+	// An import under the bucket's own name changes its ID, and keeps its labels.
+	current, err := callPaced(ctx, g.index.GetBucket, &cellindexv1.GetBucketRequest{
+		Account: earlier.Account, Bucket: earlier.Bucket, Key: earlier.Key, OmitSpanTime: true,
+	})
+	if err == nil {
+		earlier.BucketID = current.Bucket.BucketId
+	} else if !errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) {
+		return false, err
+	}
 	response, err := callPaced(ctx, g.index.ResolveLocation, earlier.newResolveRequest(location))
 	switch {
 	case errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET):
-		return true, nil
+		return current == nil, nil
 	case cellindexv1.AsError(err).GetOutcome() == cellindexv1.Error_REJECTED &&
 		!errors.Is(err, cellindexv1.Error_RATE_LIMITED):
 		return false, nil // As in a standby. Missing evidence keeps the owner.

@@ -19,4 +19,7 @@ cause handshakes all the time.
 **Cost.** The last step of a rotation, and the expiry of a renewed certificate, close the older connections, which are
 dialed again. An idle node rereads its certificate files each second.
 
+**Under load.** In one run of the three steps beside `verify record` at 1,000 calls/s, the nodes closed 52 connections.
+None of 36,582 calls failed, the slowest took 22 ms, and one cell changed its leader.
+
 **Test.** `TestConnectionEndsWithTheTrustInItsCertificate`.

@@ -19,5 +19,9 @@ that call.
 **Cost.** One more call per relabelled blob. An older gateway knows only the first owner of a label, so it must not run
 on that directory again.
 
+**First attempt.** It resolved with the label's bucket ID, which an import under the same name changes, and took
+`NO_SUCH_BUCKET` for a lost reference. An independent tester of the fix lost a live source's bytes that way. The present
+bucket of that name is now asked.
+
 **Test.** `TestRelabelGivesBlobsToAnImportedBucket`, which had asserted the failed download, and
 `TestDeletionOfAnImportedCopyKeepsTheBytesOfItsSource`.
