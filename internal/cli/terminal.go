@@ -17,15 +17,15 @@ func isTerminalControl(r rune) bool {
 	if r < utf8.RuneSelf {
 		return (r < ' ' && r != '\n' && r != '\t') || r == '\x7f'
 	}
-	return r == utf8.RuneError || unicode.IsControl(r) || unicode.Is(unicode.Bidi_Control, r)
+	return unicode.IsControl(r) || unicode.Is(unicode.Bidi_Control, r)
 }
 
 func (w terminalWriter) Write(text []byte) (int, error) {
-	if !bytes.ContainsFunc(text, isTerminalControl) {
+	if utf8.Valid(text) && !bytes.ContainsFunc(text, isTerminalControl) {
 		return w.output.Write(text)
 	}
 	var escaped []byte
-	for _, r := range string(text) {
+	for _, r := range string(text) { // An invalid byte becomes U+FFFD.
 		if isTerminalControl(r) {
 			escaped = fmt.Appendf(escaped, `\u%04x`, r)
 		} else {

@@ -23,6 +23,10 @@ expire late, but not early.
 rack of three by 30 days, and a 7-day rule deleted 20 to 60% of new objects.
 `TestOneWrongDomainNeverChangesTheReachedTime` covers that.
 
+**Second attempt.** It kept the latest node of each domain. After a restart with one rack down, the same tester's one
+fast node dated most writes of other cells a year ahead. A domain now has the median of its last three nodes
+(`TestOneNodeDoesNotSpeakForItsDomain`).
+
 **Cost.** One read of the monotonic clock per write, not timed. After all clocks are set back together, dates follow
 only once the peers have gossiped again, so `TestVersionFromAWrongClockIsReplicated` now waits for that.
 

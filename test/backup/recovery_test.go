@@ -46,7 +46,7 @@ func TestBackupReplacesASurvivorThatReferencesFreedLocations(t *testing.T) {
 	f.waitForDelivery(bucket, "freed")
 
 	f.requireFailure(3, "has released garbage that is newer than the state", f.loseMajority(survivor, lostVoters)...)
-	require.Regexp(t, `--from \S+ --discard=\S+\s+Add --accept-freed-locations if`,
+	require.Regexp(t, `--from \S+ --discard=\S+ --region-id \S+\s+Add --accept-freed-locations if`,
 		f.RunCLI("cell", "recover", lostCell.String()).Stdout)
 	f.restoreCell(lostCell)
 	request := &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: "key"}

@@ -34,7 +34,8 @@ func TestOperatorRecoversACellWithThePrintedCommand(t *testing.T) {
 	require.Contains(t, region.RequireCLI("status"), "UNAVAILABLE: 0 of 1 cells serve")
 
 	command := getPrintedCommand(t, region, "cell", "recover", "cell-001")
-	require.Equal(t, "cell recover cell-001 --from node-1 --discard=node-2,node-3", strings.Join(command, " "))
+	require.Regexp(t, `^cell recover cell-001 --from node-1 --discard=node-2,node-3 --region-id \S+$`,
+		strings.Join(command, " "))
 	region.RequireCLI(command...)
 
 	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool { return status.Cells[0].HealthyVoterCount == 3 })

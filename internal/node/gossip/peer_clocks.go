@@ -9,19 +9,24 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-const maxClockSampleCount = 7
+const maxClockDomainCount, maxSamplesPerDomain = 7, 3
 
-// clockSample is a lower bound of a wall clock in domain at the local monotonic time receiveTime.
+// clockSample is a lower bound of the wall clock of node at the local monotonic time receiveTime.
 type clockSample struct {
+	node                  string
 	domain                routing.Domain
 	wallTime, receiveTime time.Time
 }
 
 func (s clockSample) estimateTime() time.Time { return s.wallTime.Add(time.Since(s.receiveTime)) }
 
+func compareClocks(a, b clockSample) int {
+	return a.wallTime.Add(b.receiveTime.Sub(a.receiveTime)).Compare(b.wallTime)
+}
+
 // clockSamples is immutable.
 type clockSamples struct {
-	// sorted ascends by estimateTime.
+	// sorted has the median sample of each domain, and ascends by estimateTime.
 	sorted     []clockSample
 	findDomain func(node string) routing.Domain
 }
@@ -31,7 +36,9 @@ type clockSamples struct {
 // The zero value is ready for concurrent use.
 type PeerClocks struct {
 	writeMutex sync.Mutex
-	samples    atomic.Pointer[clockSamples]
+	// recent has the samples of each domain. The domains, and the samples of each, are newest first.
+	recent  [][]clockSample
+	samples atomic.Pointer[clockSamples]
 }
 
 func (c *PeerClocks) loadSamples() clockSamples {
@@ -49,17 +56,24 @@ func (c *PeerClocks) recordSample(self, node string, wallTime time.Time, findDom
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	// The level changes when a region gets zones.
-	samples := slices.DeleteFunc(slices.Clone(c.loadSamples().sorted), func(sample clockSample) bool {
-		return sample.domain == domain || sample.domain == ownDomain || sample.domain.Level != domain.Level
-	})
-	slices.SortFunc(samples, func(a, b clockSample) int { return b.receiveTime.Compare(a.receiveTime) })
-	now := time.Now()
-	samples = append(samples[:min(len(samples), maxClockSampleCount-1)], clockSample{domain, wallTime, now})
-	slices.SortFunc(samples, func(a, b clockSample) int {
-		return a.wallTime.Add(now.Sub(a.receiveTime)).Compare(b.wallTime.Add(now.Sub(b.receiveTime)))
-	})
-	c.samples.Store(&clockSamples{samples, findDomain})
+	recent := [][]clockSample{{{node, domain, wallTime, time.Now()}}}
+	for _, samples := range c.recent {
+		switch other := samples[0].domain; {
+		case other == domain:
+			samples = slices.DeleteFunc(samples, func(sample clockSample) bool { return sample.node == node })
+			recent[0] = append(recent[0], samples[:min(len(samples), maxSamplesPerDomain-1)]...)
+		// The level changes when a region gets zones.
+		case other != ownDomain && other.Level == domain.Level && len(recent) < maxClockDomainCount:
+			recent = append(recent, samples)
+		}
+	}
+	var medians []clockSample
+	for _, samples := range recent {
+		medians = append(medians, slices.SortedFunc(slices.Values(samples), compareClocks)[(len(samples)-1)/2])
+	}
+	slices.SortFunc(medians, compareClocks)
+	c.recent = recent
+	c.samples.Store(&clockSamples{medians, findDomain})
 }
 
 // GetReachedTime implements cell.PeerClocks. The local domain counts as the slowest. With only one other,

@@ -14,7 +14,7 @@ import (
 var (
 	printableFragments = strings.Split(
 		`a|Z|0|-|--|--confirm|=|~|#|!|!!|*|?|[a]|{a,b}| |'|"|\|\'|$|$'|$HOME|${x}|%s|;|&|`+
-			"<|>x|(|)|$(touch x)|`touch x`|; touch x|'; touch x; '|é|日本|\u00a0|\u202e|\u2028|\U000e0001", "|")
+			"<|>x|(|)|$(touch x)|`touch x`|; touch x|'; touch x; '|é|日本|\ufffd|\u00a0|\u202e|\u2028|\U000e0001", "|")
 	controlFragments = []string{"/", "|", "\n", "\r", "\t", "\x1b[2J", "\x7f", "\u009b", "\x01"}
 )
 
