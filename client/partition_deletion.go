@@ -8,6 +8,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/requestlimit"
 )
 
 const (
@@ -36,6 +37,8 @@ type splitDeletion struct {
 	mutex sync.Mutex
 	// finishedParts have disjoint ranges.
 	finishedParts []deletionPart
+	// waitingDestinations has an element for each running part, oldest first.
+	waitingDestinations []requestlimit.Destination
 }
 
 // deletionPart is the call for the entries in one range of keys.
@@ -86,7 +89,13 @@ func (c *Client) deleteAcrossPartitions(ctx context.Context, first *call) (*cell
 	} else {
 		d.startParts(ctx, whole)
 	}
+	var shareChecks sync.WaitGroup
+	if reservation := requestlimit.FindReservation(ctx); reservation != nil {
+		shareChecks.Go(func() { d.moveShareToWaitingParts(ctx, reservation, cancel) })
+	}
 	d.running.Wait()
+	cancel()
+	shareChecks.Wait()
 	return d.mergeResults()
 }
 
@@ -121,7 +130,17 @@ func (d *splitDeletion) runPart(ctx context.Context, part deletionPart, partitio
 		started.mayCommit, started.commitDeadline = true, part.commitDeadline
 	}
 	started.canceled.Store(ctx.Err() != nil)
+	destination := d.client.describeDestination(started)
+	d.mutex.Lock()
+	d.waitingDestinations = append(d.waitingDestinations, destination)
+	d.mutex.Unlock()
+
 	_, err := d.client.runCall(ctx, started)
+
+	d.mutex.Lock()
+	index := slices.Index(d.waitingDestinations, destination)
+	d.waitingDestinations = slices.Delete(d.waitingDestinations, index, index+1)
+	d.mutex.Unlock()
 	d.finishPart(ctx, part, started, err)
 }
 

@@ -17,7 +17,8 @@ func (c *Client) needsSeveralCells(started *call) bool {
 	// The entries of other partitions must not wait for the cell of the first.
 	isSplitDeletion := started.request.GetDeleteObjects() != nil &&
 		c.getMap().Lookup(started.position).Span.IsPartial()
-	return isSplitDeletion || isAccountListing(started.request) || started.request.GetReadChanges() != nil
+	return isSplitDeletion || isAccountListing(started.request) || started.request.GetReadChanges() != nil ||
+		startsInsideBucket(started.request.GetScanBuckets())
 }
 
 // completeResult is completeResponse for a finished call, which may have failed.
@@ -55,6 +56,8 @@ func (c *Client) continueAcrossCells(ctx context.Context, first *call) (*cellind
 		return c.deleteAcrossPartitions(ctx, first)
 	case request.GetGetBucketUsage() != nil:
 		return c.sumUsage(ctx, first)
+	case startsInsideBucket(request.GetScanBuckets()):
+		return c.scanFromNextBucket(ctx, request.GetScanBuckets())
 	case request.GetScanBuckets() != nil:
 		return c.addSplitUsages(ctx, first.response.GetScanBuckets())
 	default:

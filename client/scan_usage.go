@@ -7,6 +7,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // maxSummedBucketCount bounds the split buckets of a page whose partitions are called at one time.
@@ -36,4 +37,28 @@ func (c *Client) addSplitUsages(
 	}
 	page.Buckets = slices.DeleteFunc(page.Buckets, needsUsageSum)
 	return page.Envelope(), nil
+}
+
+// startsInsideBucket reports whether request, which may be nil, is a valid first page of a span with a start key.
+func startsInsideBucket(request *cellindexv1.ScanBucketsRequest) bool {
+	if request.GetSpan().GetStartKey() == "" || len(request.Cursor) > 0 || request.MaxBuckets < 0 {
+		return false
+	}
+	_, err := routing.ParseSpan(request.Span)
+	return err == nil
+}
+
+// scanFromNextBucket skips the bucket in which the span starts. It belongs to the span of its first partition,
+// whose cell must not delay this scan.
+func (c *Client) scanFromNextBucket(
+	ctx context.Context, request *cellindexv1.ScanBucketsRequest,
+) (*cellindexv1.Response, error) {
+	span, _ := routing.ParseSpan(request.Span)
+	listed, hasBuckets := span.ListedBuckets()
+	if !hasBuckets {
+		return (&cellindexv1.ScanBucketsResponse{}).Envelope(), nil
+	}
+	continued := request.CloneVT()
+	continued.Cursor = listed.First[:]
+	return c.Do(ctx, continued.Envelope())
 }

@@ -2,9 +2,12 @@ package client
 
 import (
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -37,5 +40,37 @@ func TestClient_LeavesTheBudgetOfItsServerToHealthyCells(t *testing.T) {
 			require.NoError(t, forwardCall(region.findAccount(2), smallSize))
 			require.NoError(t, forwardCall(region.findAccount(2), largeSize))
 		}
+	})
+}
+
+func TestClient_CountsASplitDeletionForTheCellThatItWaitsFor(t *testing.T) {
+	const requestSize = 200 << 10
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		region.splitBucketAt([]string{"m"}).publishRoutes()
+		c, limiter := region.connectClient(Config{CallTimeout: 30 * time.Second}), requestlimit.NewLimiter()
+		limiter.FitHeap(1)
+		forwardCall := func(body cellindexv1.RequestBody) (*cellindexv1.Response, error) {
+			reservation := limiter.Index.NewReservation()
+			defer reservation.Release()
+			if err := reservation.Grow(requestSize, 0); err != nil {
+				return nil, err
+			}
+			return c.Do(requestlimit.WithReservation(t.Context(), &reservation), body.Envelope())
+		}
+		region.stopCell(2)
+		var deletions sync.WaitGroup
+		for range 200 {
+			deletions.Go(func() {
+				response, err := forwardCall(newSplitDeletion("a", "z"))
+				if assert.NoError(t, err) {
+					results := describeDeletions(response.GetDeleteObjects())
+					assert.Equal(t, []string{"a NO_SUCH_KEY", "z UNAVAILABLE"}, results)
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		_, err := forwardCall(newPut(region.findAccount(1)))
+		require.NoError(t, err)
+		deletions.Wait()
 	})
 }

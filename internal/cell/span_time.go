@@ -6,6 +6,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 // maxReportedTimeLag is how far the time of GetBucket may be behind the leader's clock.
@@ -13,6 +14,9 @@ const maxReportedTimeLag = 20 * time.Millisecond
 
 // errNeedsLoggedTime marks a GetBucket that must start again after a timeRefresh.
 var errNeedsLoggedTime = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, "the logged span time is outdated")
+
+var errUnknownSpanTime = cellindexv1.NewError(cellindexv1.Error_DEADLINE_PASSED,
+	"the client has not yet derived a commit deadline from the span time")
 
 // ClockID identifies a period in which a span's time advances without a pause or a jump: one
 // term of its owner, with one time offset. A client can extrapolate the time only within it.
@@ -29,16 +33,21 @@ func (d AttemptDeadline) permitsExecution(clock ClockID, spanTime time.Duration)
 	return d.Clock == 0 || (d.Clock == clock && spanTime <= d.Time)
 }
 
-// refuseOtherClock completes a mutation whose attempt derives from another clock, as each client's first one does
-// after a move or an election. The refusal needs no commit: it says nothing of earlier attempts, and its time
+// refuseOtherClock completes a mutation whose attempt derives from another clock or from none, as each client's first
+// one does after a move or an election. The refusal needs no commit: it says nothing of earlier attempts, and its time
 // binds only attempts that name this clock.
 func (l *Leader) refuseOtherClock(state *ownership.State, call *Call) bool {
-	record := state.FindOwned(call.getPosition())
-	if record == nil || call.AttemptDeadline.Clock == 0 || call.AttemptDeadline.Clock == l.getClockID(record) {
+	record, refusal := state.FindOwned(call.getPosition()), errOutdatedAttempt
+	switch {
+	case record == nil:
+		return false
+	case call.GeneratedDeadline && call.Request.CommitDeadline() == callpb.PassedDeadline:
+		refusal = errUnknownSpanTime
+	case call.AttemptDeadline.Clock == 0 || call.AttemptDeadline.Clock == l.getClockID(record):
 		return false
 	}
 	call.result = l.newResult(record, l.readClock())
-	call.result.Error = errOutdatedAttempt
+	call.result.Error = refusal
 	call.complete()
 	return true
 }

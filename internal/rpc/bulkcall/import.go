@@ -128,9 +128,16 @@ func (c *Client) SendSegments(
 		return err
 	}
 	ctx, transferTime := announceSegmentSize(ctx, segments)
-	timeout := AttemptTimeout + transferTime + time.Duration(segments[0].Offset)*timeoutPerVersion
+	timeout := AttemptTimeout + transferTime + getOffsetTimeout(segments[0].Offset)
 	err := c.CallLeader(ctx, segments[0].Account, segments[0].Bucket, segments[0].GetPartitionKey(), timeout, sendRun)
 	return results, sentCount, err
+}
+
+// getOffsetTimeout accepts any offset, because only the node validates it. With a negative timeout, no attempt
+// would reach the node.
+func getOffsetTimeout(offset int64) time.Duration {
+	const maxTimedOffset = 1 << 40
+	return time.Duration(min(max(offset, 0), maxTimedOffset)) * timeoutPerVersion
 }
 
 func (c *Client) locateSegment(segment *cellindexv1.ImportSegment) routing.CellID {

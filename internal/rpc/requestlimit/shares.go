@@ -131,11 +131,27 @@ func (r *Reservation) AssignShare(destination Destination, account string) error
 	if r.shareCost > 0 || r.cost == 0 {
 		return nil
 	}
+	return r.replaceShare(destination, account)
+}
+
+// MoveShare counts r for destination instead, or returns OVERLOADED and changes nothing. It must not be concurrent
+// with another method of r.
+func (r *Reservation) MoveShare(destination Destination) error {
+	if r.shareCost == 0 || r.share.destination == destination {
+		return nil
+	}
+	return r.replaceShare(destination, r.share.account)
+}
+
+func (r *Reservation) replaceShare(destination Destination, account string) error {
 	share := accountShare{cellShare{destination, r.cost > maxSmallCost}, account}
 	if !r.budget.shares.admitRequest(share, r.cost, r.budget.capacity) {
 		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 			"the requests that wait for %v have used up their share of the server's %d MiB",
 			destination.Cell, r.budget.capacity>>20)
+	}
+	if r.shareCost > 0 {
+		r.budget.shares.removeRequest(r.share, r.shareCost, time.Since(r.shareTime))
 	}
 	r.share, r.shareCost, r.shareTime = share, r.cost, time.Now()
 	return nil
