@@ -243,7 +243,8 @@ func (p *Partitions) continueCall(call *Call, step func()) {
 // submitAfterClosing submits a DeleteBucket again, with the refusal of any partition.
 func (p *Partitions) submitAfterClosing(call *Call) {
 	p.continueCall(call, func() {
-		refusal, err := p.closeBucket(p.term, call.Key)
+		closeBucket := func() (string, error) { return p.closeBucket(p.term, call.Key) }
+		refusal, err := p.closings.joinRound(call.Key, closeBucket)
 		if refusal == "" && err != nil {
 			call.fail(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "check all partitions of the bucket: %v", err))
 			return
@@ -258,7 +259,8 @@ func (p *Partitions) submitAfterClosing(call *Call) {
 // completeAfterPublication withholds the result of call until every partition has the state that it has left.
 func (p *Partitions) completeAfterPublication(call *Call) {
 	p.continueCall(call, func() {
-		if _, err := p.publishState(p.term, call.Key); err != nil {
+		publishState := func() (string, error) { return p.publishState(p.term, call.Key) }
+		if _, err := p.publications.joinRound(call.Key, publishState); err != nil {
 			call.fail(cellindexv1.Errorf(cellindexv1.Error_OUTCOME_UNKNOWN,
 				"the bucket's last change is durable, but has not reached all its partitions: %v", err))
 			return

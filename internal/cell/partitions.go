@@ -32,6 +32,9 @@ type Partitions struct {
 	// transferSlot is full while a split is prepared or garbage is transferred, which would abandon a preparation.
 	transferSlot chan struct{}
 
+	// These are the rounds of calls. Those of the maintenance, an import and a restore are already serial.
+	publications, closings sharedRounds
+
 	mutex sync.Mutex
 	// isRequested has the partitions with a running maintenance, and is true if it must read their status again.
 	isRequested map[routing.Position]bool

@@ -25,6 +25,9 @@ import (
 // callAttemptTimeout is short, so that a silent node delays an activation little.
 const callAttemptTimeout = time.Second
 
+// leaderCallTimeout covers all attempts of one call.
+const leaderCallTimeout = 5 * callAttemptTimeout
+
 var errNoRoutingMap = errors.New("the node has no routing map")
 
 // Config holds the dependencies of a Service.
@@ -152,13 +155,20 @@ func callLeader[Response any](
 	ctx context.Context, config Config, id routing.CellID,
 	call func(context.Context, peerpb.TransferServiceClient) (*Response, error),
 ) (*Response, error) {
+	return callLeaderWithTimeout(ctx, config, id, callAttemptTimeout, call)
+}
+
+func callLeaderWithTimeout[Response any](
+	ctx context.Context, config Config, id routing.CellID, attemptTimeout time.Duration,
+	call func(context.Context, peerpb.TransferServiceClient) (*Response, error),
+) (*Response, error) {
 	routingMap := config.GetMap()
 	if routingMap == nil {
 		return nil, errNoRoutingMap
 	}
 	target := peer.TargetIn(routingMap, id)
-	target.AttemptTimeout = callAttemptTimeout
-	ctx, cancel := context.WithTimeout(ctx, 5*callAttemptTimeout)
+	target.AttemptTimeout = attemptTimeout
+	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
 	defer cancel()
 	sendRequest := func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
 		return call(ctx, peerpb.NewTransferServiceClient(connection))

@@ -5,6 +5,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -77,7 +78,11 @@ func CallLeader[Response any](
 	}
 	ctx = context.WithValue(ctx, calledCellKey{}, target.Cell)
 	nodeIndex := max(0, target.findNode(caller.getPreferredNode(target.Cell)))
-	defer func() { caller.setPreferredNode(target.Cell, target.Nodes[nodeIndex].Name) }()
+	defer func() {
+		if !errors.Is(ctx.Err(), context.Canceled) { // A hedge that has won must keep its preference.
+			caller.setPreferredNode(target.Cell, target.Nodes[nodeIndex].Name)
+		}
+	}()
 	for attemptCount := 1; ; attemptCount++ {
 		node := target.Nodes[nodeIndex]
 		connection, err := caller.pool.Get(node.Address)

@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func startSplitBucket(region *Region) splitProbe {
+	p := newSplitProbe(newRestoreProbe(newBackupRun(region)))
+	p.setRepairDelay(time.Hour)
+	p.operator.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
+	return p
+}
+
+// changeVersioning requires that both partitions accept writes, and returns the result of the change.
+func (p splitProbe) changeVersioning() error {
+	ctx, cancel := context.WithTimeout(p.t.Context(), 20*time.Second)
+	defer cancel()
+	require.NoError(p.t, putKey(ctx, p.writer.client, "a"))
+	require.NoError(p.t, putKey(ctx, p.writer.client, "z"))
+	_, err := p.writer.client.PutBucketVersioning(ctx,
+		&cellindexv1.PutBucketVersioningRequest{Account: bulkName, Bucket: bulkName, Enabled: true})
+	return err
+}
+
+func TestSettingsOfASplitBucketChangeWhileACommitTakesOverASecond(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startSplitBucket(region)
+		defer region.delayLinksBetweenNodes(600 * time.Millisecond)()
+		time.Sleep(5 * time.Second)
+		require.NoError(t, p.changeVersioning())
+	})
+}
+
+func TestSettingsOfASplitBucketNeedNoFormerCell(t *testing.T) {
+	t.Parallel()
+	Run(t, Config{CellCount: 3, NodeCount: 9}, func(t *testing.T, region *Region) {
+		p := startSplitBucket(region)
+		partitions := p.operator.listPartitions()
+		former, destination := partitions[1].Cell, 1+2+3-partitions[0].Cell-partitions[1].Cell
+		formerVoters := region.WaitForVoters(former)
+		speedUp := p.applyToVoters(destination, func(m *Machine) func() { return m.SlowDownSyncs(time.Second) })
+		_, err := cellindexv1.NewMoveServiceClient(region.ConnectToControl()).MoveBucket(t.Context(),
+			&cellindexv1.MoveBucketRequest{
+				Account: bulkName, Bucket: bulkName, Key: new("z"), Destination: destination.String(),
+			})
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second) // The source has its order, and the move needs several more syncs.
+		PowerOff(region.ControlMachines()...)
+		speedUp()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, destination, p.operator.listPartitions()[1].MoveDestination)
+		PowerOff(formerVoters...)
+		require.NoError(t, p.changeVersioning())
+	})
+}
