@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func startSplitBucket(region *Region) splitProbe {
@@ -34,6 +35,19 @@ func TestSettingsOfASplitBucketChangeWhileACommitTakesOverASecond(t *testing.T) 
 		p := startSplitBucket(region)
 		defer region.delayLinksBetweenNodes(600 * time.Millisecond)()
 		time.Sleep(5 * time.Second)
+		require.NoError(t, p.changeVersioning())
+	})
+}
+
+func TestKnownIssueSettingsNeedTheLinkBetweenTwoLeaders(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startSplitBucket(region)
+		heal := region.Partition(
+			[]string{region.WaitForCell(p.source).Leader}, []string{region.WaitForCell(p.destination).Leader})
+		knownissue.ExpectFailure(t, "split-settings-unavailable",
+			cellindexv1.AsError(p.changeVersioning()).GetOutcome() == cellindexv1.Error_UNKNOWN)
+		heal()
 		require.NoError(t, p.changeVersioning())
 	})
 }
