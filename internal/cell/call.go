@@ -29,7 +29,8 @@ type Call struct {
 	DeletionKeys *cellindexv1.KeyRange
 	// AttemptDeadline limits when a mutation is executed, in addition to its commit deadline.
 	AttemptDeadline AttemptDeadline
-	// ExpiryTime, unless it is zero, is when the caller's timeout ends. No mutation starts to execute after it.
+	// ExpiryTime, unless it is zero, is when the caller's timeout ends. No mutation starts to execute after it,
+	// and at most a few reads of a batch.
 	ExpiryTime time.Time
 	// HandoffProof comes from the redirect that led to this cell. It may be nil.
 	HandoffProof []byte

@@ -59,12 +59,15 @@ type Cell struct {
 	exportUsers sync.RWMutex
 
 	// ownership is the state that a read outside of a leadership has parsed last.
-	ownership  atomic.Pointer[parsedOwnership]
-	exchanges  readExchanges
-	reader     index.Reader
-	prefetcher index.Prefetcher
-	scans      *scanQueue
-	counters   counters
+	ownership atomic.Pointer[parsedOwnership]
+	exchanges readExchanges
+	// isLoadingTerm is set during BeginTerm, for which every write of the cell waits.
+	// Reads would take most of a slow disk from it.
+	isLoadingTerm atomic.Bool
+	reader        index.Reader
+	prefetcher    index.Prefetcher
+	scans         *scanQueue
+	counters      counters
 }
 
 // New returns the state machine for one run of a replica.
@@ -113,6 +116,8 @@ func (c *Cell) Applied(uint64, kv.Batch) error { return nil }
 
 // BeginTerm implements replica.StateMachine.
 func (c *Cell) BeginTerm(reader kv.Reader) error {
+	c.isLoadingTerm.Store(true)
+	defer c.isLoadingTerm.Store(false)
 	leader, err := loadLeader(c, reader)
 	if err != nil {
 		return err

@@ -88,6 +88,7 @@ type followerReads struct {
 	running     *replica.Replica
 	exchange    uint64
 	unconfirmed []*Call
+	expiry      readExpiry
 }
 
 // ownershipDependencies are those that every read has besides its own.
@@ -165,14 +166,14 @@ func (r *followerReads) evaluateInView(view *storage.View, confirmed []*Call) er
 	}
 	for i, call := range confirmed {
 		prefetchObjectsAt(confirmed, i, view)
-		if err := r.cell.evaluateFollowerRead(view, view, state, call); err != nil {
+		if err := r.evaluateRead(view, view, state, call); err != nil {
 			return err
 		}
 	}
 	readSet := kv.NewReadSet(view, len(r.unconfirmed))
 	for i, call := range r.unconfirmed {
 		prefetchObjectsAt(r.unconfirmed, i, view)
-		if err := r.cell.evaluateFollowerRead(view, readSet, state, call); err != nil {
+		if err := r.evaluateRead(view, readSet, state, call); err != nil {
 			return err
 		}
 		call.dependencies = readSet.TakeDependencies()
@@ -180,8 +181,16 @@ func (r *followerReads) evaluateInView(view *storage.View, confirmed []*Call) er
 	return nil
 }
 
-func (c *Cell) evaluateFollowerRead(view *storage.View, reader kv.Reader, state *ownership.State, call *Call) error {
+func (r *followerReads) evaluateRead(view *storage.View, reader kv.Reader, state *ownership.State, call *Call) error {
+	c := r.cell
 	call.result = Result{}
+	if c.isLoadingTerm.Load() {
+		call.result.Error = errLoadingTerm
+		return nil
+	}
+	if r.expiry.refuseIfExpired(call) {
+		return nil
+	}
 	record := c.findOwnedRecord(state, call)
 	if record == nil {
 		return nil

@@ -90,7 +90,11 @@ func (l *Leader) evaluateReads(
 	}
 
 	now := l.readClock()
+	var expiry readExpiry
 	for i, call := range reads {
+		if expiry.refuseIfExpired(call) {
+			continue
+		}
 		prefetchObjectsAt(reads, i, view)
 		record := l.cell.findOwnedRecord(state, call)
 		if record == nil {
