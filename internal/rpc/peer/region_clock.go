@@ -32,8 +32,17 @@ func CorrectClock(
 			reading := time.UnixMilli(response.GetUnixTimeMs())
 			return min(reading.Sub(sendTime), max(reading.Sub(wallClock()), 0)), err
 		})))
-	if len(offsets) == 0 || offsets[len(offsets)/2].Abs() <= maxClockOffset {
+	offset := selectMedianOffset(offsets)
+	if offset.Abs() <= maxClockOffset {
 		return wallClock
 	}
-	return func() time.Time { return wallClock().Add(offsets[len(offsets)/2]) }
+	return func() time.Time { return wallClock().Add(offset) }
+}
+
+// selectMedianOffset returns 0 unless more than half of the sorted offsets lie on one side of it.
+func selectMedianOffset(sorted []time.Duration) time.Duration {
+	if len(sorted) == 0 {
+		return 0
+	}
+	return min(max(0, sorted[(len(sorted)-1)/2]), sorted[len(sorted)/2])
 }
