@@ -87,14 +87,17 @@ func TestFirstCursorReportsTheLossOfALaterChangeInEachPartition(t *testing.T) {
 		writer := b.writer.client
 		request.Cursor = nil
 		// The first page has the answer of one partition, which the order of the replies selects.
-		var cursors [][]byte
-		for range 16 {
-			err := writer.FollowChanges(t.Context(), request, func(page *cellindexv1.ReadChangesResponse) error {
-				cursors = append(cursors, page.NextCursor)
-				return context.Canceled
-			})
-			require.ErrorIs(t, err, context.Canceled)
+		readFirstCursors := func() (cursors [][]byte) {
+			for range 16 {
+				err := writer.FollowChanges(t.Context(), request, func(page *cellindexv1.ReadChangesResponse) error {
+					cursors = append(cursors, page.NextCursor)
+					return context.Canceled
+				})
+				require.ErrorIs(t, err, context.Canceled)
+			}
+			return cursors
 		}
+		earlierCursors := readFirstCursors()
 		require.NoError(t, region.updateRetention(&cellindexv1.UpdateRetentionRequest{
 			ChangeFeed: &cellindexv1.ChangeFeedSettings{Retention: durationpb.New(2 * time.Second)},
 		}))
@@ -102,7 +105,12 @@ func TestFirstCursorReportsTheLossOfALaterChangeInEachPartition(t *testing.T) {
 		region.WaitUntil("the change has expired", func(*cellindexv1.RegionStatus) bool {
 			return len(b.writer.readChangedKeys(t, request.CloneVT())) == 0
 		})
-		for _, request.Cursor = range cursors {
+		require.NoError(t, putKey(t.Context(), writer, "a"))
+		for _, request.Cursor = range readFirstCursors() {
+			_, err := writer.ReadChanges(t.Context(), request)
+			require.NoError(t, err, "the change had expired before the first page")
+		}
+		for _, request.Cursor = range earlierCursors {
 			_, err := writer.ReadChanges(t.Context(), request)
 			require.ErrorIs(t, err, cellindexv1.Error_CHANGES_LOST)
 		}
