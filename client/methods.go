@@ -9,226 +9,310 @@ import (
 )
 
 // GetObject returns the metadata of one version. It serves S3's GET and HEAD.
-func (c *Client) GetObject(ctx context.Context, request *cellindexv1.GetObjectRequest) (*cellindexv1.GetObjectResponse, error) {
+func (c *Client) GetObject(
+	ctx context.Context, request *cellindexv1.GetObjectRequest,
+) (*cellindexv1.GetObjectResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetGetObject(), err
 }
 
 // PutObject writes a version. A copy is a GetObject and a PutObject with a new location.
-func (c *Client) PutObject(ctx context.Context, request *cellindexv1.PutObjectRequest) (*cellindexv1.PutObjectResponse, error) {
+func (c *Client) PutObject(
+	ctx context.Context, request *cellindexv1.PutObjectRequest,
+) (*cellindexv1.PutObjectResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetPutObject(), err
 }
 
 // DeleteObject removes a version or adds a delete marker. Without a condition, a missing key
 // or version is not an error.
-func (c *Client) DeleteObject(ctx context.Context, request *cellindexv1.DeleteObjectRequest) (*cellindexv1.DeleteObjectResponse, error) {
+func (c *Client) DeleteObject(
+	ctx context.Context, request *cellindexv1.DeleteObjectRequest,
+) (*cellindexv1.DeleteObjectResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetDeleteObject(), err
 }
 
 // ListObjects returns a page of current versions and common prefixes in byte order.
-func (c *Client) ListObjects(ctx context.Context, request *cellindexv1.ListObjectsRequest) (*cellindexv1.ListObjectsResponse, error) {
+func (c *Client) ListObjects(
+	ctx context.Context, request *cellindexv1.ListObjectsRequest,
+) (*cellindexv1.ListObjectsResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetListObjects(), err
 }
 
 // DeleteObjects applies up to 1,000 deletions to one bucket.
-func (c *Client) DeleteObjects(ctx context.Context, request *cellindexv1.DeleteObjectsRequest) (*cellindexv1.DeleteObjectsResponse, error) {
+func (c *Client) DeleteObjects(
+	ctx context.Context, request *cellindexv1.DeleteObjectsRequest,
+) (*cellindexv1.DeleteObjectsResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetDeleteObjects(), err
 }
 
 // ListObjectVersions returns a page of versions, delete markers and common prefixes.
-func (c *Client) ListObjectVersions(ctx context.Context, request *cellindexv1.ListObjectVersionsRequest) (*cellindexv1.ListObjectVersionsResponse, error) {
+func (c *Client) ListObjectVersions(
+	ctx context.Context, request *cellindexv1.ListObjectVersionsRequest,
+) (*cellindexv1.ListObjectVersionsResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetListObjectVersions(), err
 }
 
 // PutObjectTagging replaces or removes the tags of one version.
-func (c *Client) PutObjectTagging(ctx context.Context, request *cellindexv1.PutObjectTaggingRequest) (*cellindexv1.PutObjectTaggingResponse, error) {
+func (c *Client) PutObjectTagging(
+	ctx context.Context, request *cellindexv1.PutObjectTaggingRequest,
+) (*cellindexv1.PutObjectTaggingResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetPutObjectTagging(), err
 }
 
 // GetObjectTagging returns the tags of one version.
-func (c *Client) GetObjectTagging(ctx context.Context, request *cellindexv1.GetObjectTaggingRequest) (*cellindexv1.GetObjectTaggingResponse, error) {
+func (c *Client) GetObjectTagging(
+	ctx context.Context, request *cellindexv1.GetObjectTaggingRequest,
+) (*cellindexv1.GetObjectTaggingResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetGetObjectTagging(), err
 }
 
 // UpdateObjectLocation replaces the location of a version, or of one of its parts, after the data
 // plane has copied the bytes. The version keeps its IDs, ETag and time.
-func (c *Client) UpdateObjectLocation(ctx context.Context, request *cellindexv1.UpdateObjectLocationRequest) (*cellindexv1.UpdateObjectLocationResponse, error) {
+func (c *Client) UpdateObjectLocation(
+	ctx context.Context, request *cellindexv1.UpdateObjectLocationRequest,
+) (*cellindexv1.UpdateObjectLocationResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetUpdateObjectLocation(), err
 }
 
 // CreateBucket creates an empty bucket, which is unversioned unless it has Object Lock.
-func (c *Client) CreateBucket(ctx context.Context, request *cellindexv1.CreateBucketRequest) (*cellindexv1.CreateBucketResponse, error) {
+func (c *Client) CreateBucket(
+	ctx context.Context, request *cellindexv1.CreateBucketRequest,
+) (*cellindexv1.CreateBucketResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetCreateBucket(), err
 }
 
 // DeleteBucket deletes a bucket that has no version or delete marker, and aborts its uploads.
-func (c *Client) DeleteBucket(ctx context.Context, request *cellindexv1.DeleteBucketRequest) (*cellindexv1.DeleteBucketResponse, error) {
+func (c *Client) DeleteBucket(
+	ctx context.Context, request *cellindexv1.DeleteBucketRequest,
+) (*cellindexv1.DeleteBucketResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetDeleteBucket(), err
 }
 
 // GetBucket returns a bucket's ID and versioning state.
-func (c *Client) GetBucket(ctx context.Context, request *cellindexv1.GetBucketRequest) (*cellindexv1.GetBucketResponse, error) {
+func (c *Client) GetBucket(
+	ctx context.Context, request *cellindexv1.GetBucketRequest,
+) (*cellindexv1.GetBucketResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetGetBucket(), err
 }
 
 // PutBucketVersioning enables or suspends versioning.
-func (c *Client) PutBucketVersioning(ctx context.Context, request *cellindexv1.PutBucketVersioningRequest) (*cellindexv1.PutBucketVersioningResponse, error) {
+func (c *Client) PutBucketVersioning(
+	ctx context.Context, request *cellindexv1.PutBucketVersioningRequest,
+) (*cellindexv1.PutBucketVersioningResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetPutBucketVersioning(), err
 }
 
 // GetBucketUsage returns exact counts without a scan.
-func (c *Client) GetBucketUsage(ctx context.Context, request *cellindexv1.GetBucketUsageRequest) (*cellindexv1.GetBucketUsageResponse, error) {
+func (c *Client) GetBucketUsage(
+	ctx context.Context, request *cellindexv1.GetBucketUsageRequest,
+) (*cellindexv1.GetBucketUsageResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetGetBucketUsage(), err
 }
 
 // ListBuckets returns a page of one account's buckets.
-func (c *Client) ListBuckets(ctx context.Context, request *cellindexv1.ListBucketsRequest) (*cellindexv1.ListBucketsResponse, error) {
+func (c *Client) ListBuckets(
+	ctx context.Context, request *cellindexv1.ListBucketsRequest,
+) (*cellindexv1.ListBucketsResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetListBuckets(), err
 }
 
-// PutBucketConfiguration replaces or removes one named document of a bucket, such as its policy. The index does not interpret it.
-func (c *Client) PutBucketConfiguration(ctx context.Context, request *cellindexv1.PutBucketConfigurationRequest) (*cellindexv1.PutBucketConfigurationResponse, error) {
+// PutBucketConfiguration replaces or removes one named document of a bucket, such as its policy.
+// The index does not interpret it.
+func (c *Client) PutBucketConfiguration(
+	ctx context.Context, request *cellindexv1.PutBucketConfigurationRequest,
+) (*cellindexv1.PutBucketConfigurationResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetPutBucketConfiguration(), err
 }
 
 // GetBucketConfiguration returns one named document of a bucket.
-func (c *Client) GetBucketConfiguration(ctx context.Context, request *cellindexv1.GetBucketConfigurationRequest) (*cellindexv1.GetBucketConfigurationResponse, error) {
+func (c *Client) GetBucketConfiguration(
+	ctx context.Context, request *cellindexv1.GetBucketConfigurationRequest,
+) (*cellindexv1.GetBucketConfigurationResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetGetBucketConfiguration(), err
 }
 
 // PutFrontEndAttributes replaces the front_end_attributes of one version. GetObject returns them.
-func (c *Client) PutFrontEndAttributes(ctx context.Context, request *cellindexv1.PutFrontEndAttributesRequest) (*cellindexv1.PutFrontEndAttributesResponse, error) {
+func (c *Client) PutFrontEndAttributes(
+	ctx context.Context, request *cellindexv1.PutFrontEndAttributesRequest,
+) (*cellindexv1.PutFrontEndAttributesResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetPutFrontEndAttributes(), err
 }
 
 // ScanBuckets returns a page of the buckets of all accounts, with their usage.
-func (c *Client) ScanBuckets(ctx context.Context, request *cellindexv1.ScanBucketsRequest) (*cellindexv1.ScanBucketsResponse, error) {
+func (c *Client) ScanBuckets(
+	ctx context.Context, request *cellindexv1.ScanBucketsRequest,
+) (*cellindexv1.ScanBucketsResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetScanBuckets(), err
 }
 
 // PutBucketChangeFeed starts or stops the recording of a bucket's changes.
-func (c *Client) PutBucketChangeFeed(ctx context.Context, request *cellindexv1.PutBucketChangeFeedRequest) (*cellindexv1.PutBucketChangeFeedResponse, error) {
+func (c *Client) PutBucketChangeFeed(
+	ctx context.Context, request *cellindexv1.PutBucketChangeFeedRequest,
+) (*cellindexv1.PutBucketChangeFeedResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetPutBucketChangeFeed(), err
 }
 
 // ReadChanges returns the changes after a cursor, of one bucket or of all buckets in a span.
-func (c *Client) ReadChanges(ctx context.Context, request *cellindexv1.ReadChangesRequest) (*cellindexv1.ReadChangesResponse, error) {
+func (c *Client) ReadChanges(
+	ctx context.Context, request *cellindexv1.ReadChangesRequest,
+) (*cellindexv1.ReadChangesResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetReadChanges(), err
 }
 
 // PutObjectLockConfiguration enables Object Lock for good, and sets the default retention. Versioning must be enabled.
-func (c *Client) PutObjectLockConfiguration(ctx context.Context, request *cellindexv1.PutObjectLockConfigurationRequest) (*cellindexv1.PutObjectLockConfigurationResponse, error) {
+func (c *Client) PutObjectLockConfiguration(
+	ctx context.Context, request *cellindexv1.PutObjectLockConfigurationRequest,
+) (*cellindexv1.PutObjectLockConfigurationResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetPutObjectLockConfiguration(), err
 }
 
 // GetObjectLockConfiguration reports whether a bucket has Object Lock, and its default retention.
-func (c *Client) GetObjectLockConfiguration(ctx context.Context, request *cellindexv1.GetObjectLockConfigurationRequest) (*cellindexv1.GetObjectLockConfigurationResponse, error) {
+func (c *Client) GetObjectLockConfiguration(
+	ctx context.Context, request *cellindexv1.GetObjectLockConfigurationRequest,
+) (*cellindexv1.GetObjectLockConfigurationResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetGetObjectLockConfiguration(), err
 }
 
 // PutObjectRetention replaces the retention of one version. GetObject returns it.
-func (c *Client) PutObjectRetention(ctx context.Context, request *cellindexv1.PutObjectRetentionRequest) (*cellindexv1.PutObjectRetentionResponse, error) {
+func (c *Client) PutObjectRetention(
+	ctx context.Context, request *cellindexv1.PutObjectRetentionRequest,
+) (*cellindexv1.PutObjectRetentionResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetPutObjectRetention(), err
 }
 
 // PutObjectLegalHold sets or releases the legal hold of one version. GetObject returns it.
-func (c *Client) PutObjectLegalHold(ctx context.Context, request *cellindexv1.PutObjectLegalHoldRequest) (*cellindexv1.PutObjectLegalHoldResponse, error) {
+func (c *Client) PutObjectLegalHold(
+	ctx context.Context, request *cellindexv1.PutObjectLegalHoldRequest,
+) (*cellindexv1.PutObjectLegalHoldResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetPutObjectLegalHold(), err
 }
 
-// PutVersion writes a version or delete marker with the caller's IDs, time and parts. Repeating the call changes nothing.
-func (c *Client) PutVersion(ctx context.Context, request *cellindexv1.PutVersionRequest) (*cellindexv1.PutVersionResponse, error) {
+// PutVersion writes a version or delete marker with the caller's IDs, time and parts.
+// Repeating the call changes nothing.
+func (c *Client) PutVersion(
+	ctx context.Context, request *cellindexv1.PutVersionRequest,
+) (*cellindexv1.PutVersionResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetPutVersion(), err
 }
 
 // PutBucketStandby makes a bucket a standby, which has one writer and frees no location, or promotes it.
-func (c *Client) PutBucketStandby(ctx context.Context, request *cellindexv1.PutBucketStandbyRequest) (*cellindexv1.PutBucketStandbyResponse, error) {
+func (c *Client) PutBucketStandby(
+	ctx context.Context, request *cellindexv1.PutBucketStandbyRequest,
+) (*cellindexv1.PutBucketStandbyResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetPutBucketStandby(), err
 }
 
+// HoldGarbage withholds the garbage of one partition that a standby can still reference.
+func (c *Client) HoldGarbage(
+	ctx context.Context, request *cellindexv1.HoldGarbageRequest,
+) (*cellindexv1.HoldGarbageResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetHoldGarbage(), err
+}
+
 // GetBucketStandby reports whether a bucket is a standby, with its settings.
-func (c *Client) GetBucketStandby(ctx context.Context, request *cellindexv1.GetBucketStandbyRequest) (*cellindexv1.GetBucketStandbyResponse, error) {
+func (c *Client) GetBucketStandby(
+	ctx context.Context, request *cellindexv1.GetBucketStandbyRequest,
+) (*cellindexv1.GetBucketStandbyResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetGetBucketStandby(), err
 }
 
 // CreateMultipartUpload opens an upload, which GetObject and the object listings do not see.
-func (c *Client) CreateMultipartUpload(ctx context.Context, request *cellindexv1.CreateMultipartUploadRequest) (*cellindexv1.CreateMultipartUploadResponse, error) {
+func (c *Client) CreateMultipartUpload(
+	ctx context.Context, request *cellindexv1.CreateMultipartUploadRequest,
+) (*cellindexv1.CreateMultipartUploadResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetCreateMultipartUpload(), err
 }
 
 // UploadPart adds or replaces one part of an open upload.
-func (c *Client) UploadPart(ctx context.Context, request *cellindexv1.UploadPartRequest) (*cellindexv1.UploadPartResponse, error) {
+func (c *Client) UploadPart(
+	ctx context.Context, request *cellindexv1.UploadPartRequest,
+) (*cellindexv1.UploadPartResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetUploadPart(), err
 }
 
 // CompleteMultipartUpload writes the object and closes the upload. Repeating the call within 24 hours
 // returns the original result.
-func (c *Client) CompleteMultipartUpload(ctx context.Context, request *cellindexv1.CompleteMultipartUploadRequest) (*cellindexv1.CompleteMultipartUploadResponse, error) {
+func (c *Client) CompleteMultipartUpload(
+	ctx context.Context, request *cellindexv1.CompleteMultipartUploadRequest,
+) (*cellindexv1.CompleteMultipartUploadResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetCompleteMultipartUpload(), err
 }
 
 // AbortMultipartUpload closes an upload and records its parts as garbage.
-func (c *Client) AbortMultipartUpload(ctx context.Context, request *cellindexv1.AbortMultipartUploadRequest) (*cellindexv1.AbortMultipartUploadResponse, error) {
+func (c *Client) AbortMultipartUpload(
+	ctx context.Context, request *cellindexv1.AbortMultipartUploadRequest,
+) (*cellindexv1.AbortMultipartUploadResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetAbortMultipartUpload(), err
 }
 
 // ListParts returns a page of an open upload's parts.
-func (c *Client) ListParts(ctx context.Context, request *cellindexv1.ListPartsRequest) (*cellindexv1.ListPartsResponse, error) {
+func (c *Client) ListParts(
+	ctx context.Context, request *cellindexv1.ListPartsRequest,
+) (*cellindexv1.ListPartsResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetListParts(), err
 }
 
 // ListMultipartUploads returns a page of open uploads and common prefixes.
-func (c *Client) ListMultipartUploads(ctx context.Context, request *cellindexv1.ListMultipartUploadsRequest) (*cellindexv1.ListMultipartUploadsResponse, error) {
+func (c *Client) ListMultipartUploads(
+	ctx context.Context, request *cellindexv1.ListMultipartUploadsRequest,
+) (*cellindexv1.ListMultipartUploadsResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetListMultipartUploads(), err
 }
 
 // FetchGarbage returns locations that the data plane may free. Delivery is at least once.
-func (c *Client) FetchGarbage(ctx context.Context, request *cellindexv1.FetchGarbageRequest) (*cellindexv1.FetchGarbageResponse, error) {
+func (c *Client) FetchGarbage(
+	ctx context.Context, request *cellindexv1.FetchGarbageRequest,
+) (*cellindexv1.FetchGarbageResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetFetchGarbage(), err
 }
 
 // AcknowledgeGarbage removes the records of freed locations.
-func (c *Client) AcknowledgeGarbage(ctx context.Context, request *cellindexv1.AcknowledgeGarbageRequest) (*cellindexv1.AcknowledgeGarbageResponse, error) {
+func (c *Client) AcknowledgeGarbage(
+	ctx context.Context, request *cellindexv1.AcknowledgeGarbageRequest,
+) (*cellindexv1.AcknowledgeGarbageResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetAcknowledgeGarbage(), err
 }
 
 // ResolveLocation reports what became of a location whose write has no known outcome.
-func (c *Client) ResolveLocation(ctx context.Context, request *cellindexv1.ResolveLocationRequest) (*cellindexv1.ResolveLocationResponse, error) {
+func (c *Client) ResolveLocation(
+	ctx context.Context, request *cellindexv1.ResolveLocationRequest,
+) (*cellindexv1.ResolveLocationResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetResolveLocation(), err
 }

@@ -32,6 +32,8 @@ type write struct {
 	wasNewest bool
 	// isOldest means that version is a null version which is older than one with a lower write ID.
 	isOldest bool
+	// isChange means that the write is from the feed, which has no such field.
+	isChange bool
 }
 
 // batch keeps the last write of each entry. PutVersion orders a key's entries, so the writes can be concurrent.
@@ -127,8 +129,11 @@ func (r *replicator) applyConcurrently(ctx context.Context, writes []write) (con
 	return slices.Concat(keysByWorker...), err
 }
 
+var errOrderIsAssumed = errors.New("the key can have another order in the source")
+
 func isConflict(err error) bool {
-	return errors.Is(err, cellindexv1.Error_OBJECT_LOCKED) || errors.Is(err, cellindexv1.Error_PRECONDITION_FAILED)
+	return errors.Is(err, errOrderIsAssumed) ||
+		errors.Is(err, cellindexv1.Error_OBJECT_LOCKED) || errors.Is(err, cellindexv1.Error_PRECONDITION_FAILED)
 }
 
 // applyWrite weakens the lock of the stored entry as far as the write needs, since the source has done so.
@@ -156,20 +161,25 @@ func (r *replicator) replaceEntry(ctx context.Context, applied *write) error {
 	request := &cellindexv1.PutVersionRequest{
 		Account: r.Account, Bucket: r.Bucket, BucketId: r.destinationID, StandbyWriterId: r.writerID,
 		Version: applied.version, AllowMissingLocations: true, AcceptFreedLocations: true,
-		AllowAnyTime: !cellindexv1.HasPlausibleTimes(applied.version), IsOldest: applied.isOldest,
+		AllowAnyTime: !cellindexv1.HasPlausibleTimes(applied.version),
+		IsOldest:     applied.isOldest && r.hasDestinationRevision,
 	}
 	if applied.isOldest { // A stored entry would keep its position.
 		if err := r.removeEntry(ctx, applied); err != nil {
 			return err
 		}
+	} else {
+		applied.version.NewerVersionCount = 0 // Protocol version 5 takes it for isOldest.
 	}
 	response, err := r.callRegion(ctx, r.Destination, request)
 	// Only a later change supersedes a write that was the newest. Another, such as a restore, can lower the write ID.
-	if !response.GetPutVersion().GetIsSuperseded() || applied.wasNewest {
-		return err
+	if response.GetPutVersion().GetIsSuperseded() && !applied.wasNewest {
+		if err = r.removeEntry(ctx, applied); err == nil {
+			response, err = r.callRegion(ctx, r.Destination, request)
+		}
 	}
-	if err = r.removeEntry(ctx, applied); err == nil {
-		_, err = r.callRegion(ctx, r.Destination, request)
+	if response.GetPutVersion().GetIsOrderAssumed() && applied.isChange {
+		return errOrderIsAssumed
 	}
 	return err
 }

@@ -111,6 +111,7 @@ func (r *replicator) recordHandover(
 	}
 	_, err := region.RecordHandover(ctx, &cellindexv1.RecordHandoverRequest{
 		Account: r.Account, Bucket: r.Bucket, DemotionCount: state.DemotionCount + 1, HistoryIds: historyIDs,
+		IsOverwritten: region == r.Destination,
 	})
 	if mayHaveApplied(err) {
 		r.hasChanged.Store(true)

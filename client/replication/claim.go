@@ -89,6 +89,8 @@ func (r *replicator) beginAttempt(ctx context.Context) (isComplete bool, _ error
 		}
 		return r.beginAttempt(ctx)
 	}
+	// The operator has accepted the loss of what the destination had until now.
+	r.Overwrite = false
 	if r.isReversed(pair.source) && !r.checkpoint.IsCopied { // The source's writes must not wait for a whole copy.
 		return false, r.promoteSource(ctx, pair.source)
 	}
@@ -137,6 +139,7 @@ func (r *replicator) adoptSource(ctx context.Context, pair bucketPair) error {
 	isCopy := standby.GetSource() == r.nameSource() && r.checkpoint.SourceBucketID == pair.source.BucketId
 	switch {
 	case isCopy && containsAll(r.checkpoint.SourceHistoryIDs, pair.sourceHistoryIDs):
+	case isCopy && r.isCursorValid(ctx): // The checkpoint is from protocol version 5.
 	case isCopy:
 		if !r.Overwrite {
 			if err := r.checkSourceHasEveryCopy(ctx); err != nil {
@@ -203,7 +206,7 @@ func (r *replicator) claimDestination(ctx context.Context, pair bucketPair) erro
 	}
 	r.ownWriterIDs, r.claimedBucketID, r.createdBucketID = []uint64{r.writerID}, destination.BucketId, ""
 	r.claimedHistoryIDs, r.destinationDemotionCount = r.checkpoint.HistoryIDs, destination.DemotionCount
-	if destination.Standby == nil {
+	if r.hasDestinationRevision = destination.Revision != nil; destination.Standby == nil {
 		r.destinationDemotionCount++
 	}
 	r.endsWritePause = r.endsWritePause || r.isReversed(pair.source)

@@ -16,11 +16,6 @@ const chunkDuration = 2 * time.Second
 
 // copyChunk makes the keys from NextKey on equal to the source's, until chunkDuration has passed.
 func (r *replicator) copyChunk(ctx context.Context) error {
-	if len(r.checkpoint.Cursor) == 0 {
-		if err := r.startCursor(ctx); err != nil {
-			return err
-		}
-	}
 	usage, err := r.fetchUsage(ctx, r.Source)
 	if err != nil {
 		return err

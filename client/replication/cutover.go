@@ -182,7 +182,7 @@ func (r *replicator) promoteSource(ctx context.Context, source *bucketState) err
 		return err
 	}
 	r.Logger.Warn("the source accepts writes again")
-	r.demotionTime, r.endsWritePause = time.Time{}, false
+	r.demotionTime, r.endsWritePause, r.isSourceStandby = time.Time{}, false, false
 	return nil
 }
 

@@ -42,12 +42,8 @@ func (r *replicator) applyChanges(ctx context.Context, wait time.Duration) error
 			r.checkpoint.Cursor, r.synchronizedTime, hasMore = last.NextCursor, synchronizedTime, last.HasMore
 			r.reportProgress()
 		}
-		if errors.Is(err, cellindexv1.Error_CHANGES_LOST) || errors.Is(err, cellindexv1.Error_INVALID_BUCKET_STATE) {
-			r.restartCopy(err.Error())
-			return fmt.Errorf("%w: %w", errNewAttempt, err)
-		}
 		if err != nil {
-			return err
+			return r.restartCopyIfFeedIsLost(err)
 		}
 		if err := r.retryLockedKeys(ctx); err != nil {
 			return err
@@ -59,6 +55,15 @@ func (r *replicator) applyChanges(ctx context.Context, wait time.Duration) error
 	return nil
 }
 
+// restartCopyIfFeedIsLost takes the result of a call that needs the source's feed.
+func (r *replicator) restartCopyIfFeedIsLost(err error) error {
+	if errors.Is(err, cellindexv1.Error_CHANGES_LOST) || errors.Is(err, cellindexv1.Error_INVALID_BUCKET_STATE) {
+		r.restartCopy(err.Error())
+		return fmt.Errorf("%w: %w", errNewAttempt, err)
+	}
+	return err
+}
+
 func (r *replicator) applyChangeBatch(ctx context.Context, changes *batch) error {
 	if len(changes.writes) > 0 {
 		if _, err := r.fetchValidSource(ctx); err != nil && !r.isOwnerDeleted(err) {
@@ -67,7 +72,7 @@ func (r *replicator) applyChangeBatch(ctx context.Context, changes *batch) error
 	}
 	err := r.applyBatch(ctx, changes)
 	if err == nil && changes.changeCount > 0 { // An idle feed must not postpone the timeout of a cutover.
-		r.progressTime = time.Now()
+		r.progressTime, r.hold.pendingCallCount = time.Now(), 2
 	}
 	return err
 }
@@ -117,6 +122,8 @@ func (r *replicator) addChange(changes *batch, change *cellindexv1.Change) {
 	default:
 		isNewest := change.Cause == cellindexv1.Change_PUT_OBJECT || change.Cause == cellindexv1.Change_DELETE_OBJECT ||
 			change.Cause == cellindexv1.Change_COMPLETE_MULTIPART_UPLOAD
-		changes.add(write{key: change.Key, versionID: change.VersionId, version: change.Version, wasNewest: isNewest})
+		changes.add(write{
+			key: change.Key, versionID: change.VersionId, version: change.Version, wasNewest: isNewest, isChange: true,
+		})
 	}
 }

@@ -43,7 +43,7 @@ type Config struct {
 	Account, Bucket     string
 	Mode                Mode
 	// Overwrite accepts a destination with versions that are no copy of this source, or that a recovery of the
-	// source can have lost, and deletes them.
+	// source can have lost, and deletes them. It applies only to the state at the start of the run.
 	Overwrite bool
 	// ReportProgress, if set, is called after each batch and each failure, on the goroutine of Run.
 	ReportProgress func(Progress)
@@ -91,6 +91,7 @@ type replicator struct {
 	claimedBucketID          string
 	claimedHistoryIDs        []uint64
 	destinationDemotionCount uint64
+	hasDestinationRevision   bool
 	// createdBucketID is set from the creation of the destination to its demotion.
 	createdBucketID string
 	// A cutover replaces the source's demotedState by one with sourceWriterID.
@@ -98,9 +99,11 @@ type replicator struct {
 	sourceWriterID uint64
 	// endsWritePause is set while the source can be demoted, and this run has claimed its destination.
 	endsWritePause bool
-	// isSourceStandby is from the last read of the source.
-	isSourceStandby, hasUsageDiffered bool
-	hasChanged                        atomic.Bool
+	// These two are from the last read of the source.
+	isSourceStandby, hasSourceRevision bool
+	hasUsageDiffered                   bool
+	hold                               garbageHold
+	hasChanged                         atomic.Bool
 	// hasSeenSource is set once the source has existed.
 	hasSeenSource bool
 	// isCheckpointStored is false once checkpoint has progressed beyond encodedCheckpoint.
@@ -180,6 +183,14 @@ func (r *replicator) runAttempt(ctx context.Context) error {
 	if isComplete, err := r.beginAttempt(ctx); isComplete || err != nil {
 		return err
 	}
+	if len(r.checkpoint.Cursor) == 0 {
+		if err := r.startCursor(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.restartCopyIfFeedIsLost(r.beginHold(ctx)); err != nil {
+		return err
+	}
 	if err := r.retryLockedKeys(ctx); err != nil {
 		return err
 	}
@@ -195,11 +206,17 @@ func (r *replicator) runAttempt(ctx context.Context) error {
 		switch {
 		case !r.checkpoint.IsCopied:
 		case r.Mode == Follow:
+			if err := r.advanceHoldIfDue(ctx); err != nil {
+				return err
+			}
 			wait = followWait
 		case r.Mode == CutOver:
 			return r.cutOver(ctx)
 		default:
-			return r.finishCatchingUp(ctx)
+			if err := r.finishCatchingUp(ctx); err != nil {
+				return err
+			}
+			return r.advanceHold(ctx)
 		}
 	}
 }

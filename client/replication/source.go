@@ -53,7 +53,7 @@ func (r *replicator) fetchValidSource(ctx context.Context) (*bucketState, error)
 	if source.BucketId != r.checkpoint.SourceBucketID {
 		return nil, errSourceReplaced
 	}
-	r.isSourceStandby = source.Standby != nil
+	r.isSourceStandby, r.hasSourceRevision = source.Standby != nil, source.Revision != nil
 	return source, r.checkSourceRole(source)
 }
 
@@ -96,4 +96,17 @@ func (r *replicator) checkSourceHasEveryCopy(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isCursorValid reports whether every partition of the source has answered for the cursor, which proves its history.
+func (r *replicator) isCursorValid(ctx context.Context) bool {
+	request := &cellindexv1.ReadChangesRequest{Account: r.Account, Bucket: r.Bucket, Cursor: r.checkpoint.Cursor}
+	for len(request.Cursor) > 0 {
+		response, err := r.callRegion(ctx, r.Source, request)
+		if page := response.GetReadChanges(); err != nil || !page.HasMore {
+			return err == nil
+		}
+		request.Cursor = response.GetReadChanges().NextCursor
+	}
+	return false
 }

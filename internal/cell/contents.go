@@ -15,6 +15,13 @@ import (
 // scanPauseFactor limits the scans of bucket records to 0.2% of a core, whatever the number of buckets.
 const scanPauseFactor = 500
 
+// stoppedStandbyAge is the time after which a standby's hold that does not advance is a problem.
+const stoppedStandbyAge = 10 * time.Minute
+
+func (r *Retention) getChangeRetention() time.Duration {
+	return GetChangeFeedSettings(r.Settings()).Retention.AsDuration()
+}
+
 // ContentScanner counts the buckets, records and garbage of a cell.
 type ContentScanner struct {
 	store        *storage.Store
@@ -24,6 +31,7 @@ type ContentScanner struct {
 	requestMaintenance func(routing.Position)
 	// recordChangeBytes gets the total size of the change feeds, and must not block.
 	recordChangeBytes func(int64)
+	retention         *Retention
 
 	latest atomic.Pointer[peerpb.CellContents]
 	// nextScanTime is accessed only by scanIfDue.
@@ -72,7 +80,11 @@ func (s *ContentScanner) addSpanContents(contents *peerpb.CellContents, record o
 			int64(s.readClock()+record.GetElapsedTimeOffset()-garbage.OldestTime),
 		)
 	}
+	now, changeRetention := s.readClock()+record.GetElapsedTimeOffset(), s.retention.getChangeRetention()
 	return index.ScanBuckets(view, record.Span, func(bucket index.BucketSummary) {
+		if bucket.HasGarbageHoldWithin(now-changeRetention, now-stoppedStandbyAge) {
+			contents.StoppedStandbySource = describeBucket(bucket, bucket.Partition)
+		}
 		addBucket(contents, bucket, record.Span.ClipToBucket(bucket.Key))
 		contents.ChangeBytes += bucket.ChangeBytes
 		if bucket.NeedsMaintenance {

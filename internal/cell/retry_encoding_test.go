@@ -214,6 +214,7 @@ func TestEveryMutationTakesEffectOnceInTwoEncodings(t *testing.T) {
 		fetch := &cellindexv1.FetchGarbageRequest{Span: routing.SingleKeySpan(bucketKey).Proto()}
 		garbage := f.requireSuccess(f.newKeyedCall(fetch)).GetFetchGarbage().Records
 		r.send(&cellindexv1.AcknowledgeGarbageRequest{RecordIds: [][]byte{garbage[0].RecordId}})
+		r.send(&cellindexv1.HoldGarbageRequest{Key: "a", Standby: "east"})
 		r.send(&cellindexv1.PutBucketStandbyRequest{})
 		require.Empty(t, slices.Collect(maps.Keys(r.untested)))
 	})

@@ -4,7 +4,7 @@
 
 | Case | Cause | Fix |
 |---|---|---|
-| A cutover from a restored copy let a third region free the original's bytes | Only the bucket's role was checked | `RecordHandover` is refused until the copy's garbage is resumed |
+| A cutover from a restored copy let a third region free the original's bytes | Only the bucket's role was checked | `RecordHandover` is refused until the copy's garbage is resumed. That first also refused the `--overwrite` of a restored former source, which must precede the resumption, so `is_overwritten` exempts it |
 | A copy from before a cutover was resumed as a second owner | It compared only the source's released garbage | `garbage resume` adopts the listed handovers of the source's backup. Further unlisted ones make the locations unverified |
 | The previous release's command cut over on new nodes | Only the client records the handover | A cell with protocol version 6 refuses its demotion, which has a checkpoint and no `if_revision` |
 | Nodes of the previous release would ignore a handover | It was written for protocol version 5 | It is refused until every answering node and every cell has version 6 |

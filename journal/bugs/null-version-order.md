@@ -15,6 +15,12 @@ replicator sees it in the export. A restore that lowers a write ID records a `DE
 Refusing the older version in the copy too would have needed a mark on every copied `null` version, and would have kept the
 unversioned standby's refusal.
 
+**That fix caused two bugs,** which an independent tester of it found. A change of the feed has no position, so such a version
+became current in the standby. And the previous release's replicator, which relies on the guess, got the same result. A
+standby now answers `is_order_assumed`, after which the replicator compares the key, and rejects the request that used to be
+guessed. See `TestFeedKeepsANullVersionOfFormatVersion1TheOldest` and
+`TestStandbyGuessesNoOrderOfANullVersionWithNewerVersions`.
+
 **Cost.** A program that copies such versions of format version 1 must set the field.
 
 **Tests.** `TestNullVersionIsOrderedByItsWriteIDInAnyOrderOfCalls`, `TestIndexMatchesModel`,

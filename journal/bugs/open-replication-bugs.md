@@ -1,27 +1,19 @@
-# Three bugs of replication that remain open
+# Two bugs of replication that remain open
 
 Each was known before, and has an expected failure in `replication_known_issues_test.go`. The designs below were compared by
 reading the code. None was built, so none is a failed attempt.
 
-## promoted-lagging-standby
-
-The lag's writes exist only in the lost source. The freed locations can be prevented: the source must withhold the garbage
-that a standby has not acknowledged. It cannot tell a deleted standby from one that was promoted behind a network
-partition, so any such hold must last until an operator ends it.
-
-| Design | Obstacle |
-|---|---|
-| The acknowledgement is part of the configuration | Each one is published to all partitions. While one cell is down, the settings of the whole bucket would be unreadable |
-| A hold that expires with the feed | It only lengthens the grace period |
-| A new call per partition, with a hold per standby in the bucket record | It is sound. It also needs a command that ends a hold, a problem in `status`, and write access to the source. A single forgotten copy stops the bucket's garbage |
-
-The last is the one to build.
-
 ## late-putversion-revives-deletion
 
-It needs a tombstone for each deletion in a bucket that can receive `PutVersion`, because the first such call can be the late
-one. No time bounds a repetition with a new request ID, so the tombstones never expire. A standby's writer ID already
-excludes such calls.
+A retry with the same request ID returns its first result, and `commit_deadline` bounds a delayed call. What remains is a
+new call after the deletion, and two callers send the same bytes:
+
+1. A copier repeats an old change, and the version must stay deleted.
+2. A user returns a deleted version from an export or a standby, and it must exist again.
+
+A tombstone would refuse the second, which is the remedy after a recovery of a source. So it needs a new field that tells the
+two apart. It also needs a row for each deletion in every bucket, because a bucket's first `PutVersion` can be the late one,
+and nothing bounds its age. A standby's writer ID already gives the first caller that protection without rows.
 
 ## demotion-drops-garbage
 

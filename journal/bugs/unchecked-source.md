@@ -15,7 +15,8 @@
 and histories.** A standby with an incomplete copy, which includes one that is being deleted, is no source.
 `delete-standby` refuses `WITHHOLD` and a lost demotion, and disables the feed before its first removal. After a new history
 of the source, a comparison without writes must find every version of the standby in it, or `--overwrite` is needed. A
-destination with settings that no call removes is created again.
+destination with settings that no call removes is created again. `--overwrite` ends with the run's first claim: a tester of
+this fix found that a follower kept the flag, and so copied a later loss.
 
 | Option | Why not |
 |---|---|

@@ -1121,7 +1121,10 @@ type RecordHandoverRequest struct {
 	HistoryIds []uint64 `protobuf:"varint,4,rep,packed,name=history_ids,json=historyIds,proto3" json:"history_ids,omitempty"`
 	// Records only the account, as for a full list: see Handovers.unlisted. A certificate that is limited to accounts
 	// implies it.
-	IsUnlisted    bool `protobuf:"varint,5,opt,name=is_unlisted,json=isUnlisted,proto3" json:"is_unlisted,omitempty"`
+	IsUnlisted bool `protobuf:"varint,5,opt,name=is_unlisted,json=isUnlisted,proto3" json:"is_unlisted,omitempty"`
+	// The bucket only gives up its locations, and no other receives them from it. A restored copy of a region
+	// refuses any other handover until its garbage is resumed.
+	IsOverwritten bool `protobuf:"varint,6,opt,name=is_overwritten,json=isOverwritten,proto3" json:"is_overwritten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1190,13 @@ func (x *RecordHandoverRequest) GetHistoryIds() []uint64 {
 func (x *RecordHandoverRequest) GetIsUnlisted() bool {
 	if x != nil {
 		return x.IsUnlisted
+	}
+	return false
+}
+
+func (x *RecordHandoverRequest) GetIsOverwritten() bool {
+	if x != nil {
+		return x.IsOverwritten
 	}
 	return false
 }
@@ -1457,7 +1467,7 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12#\n" +
 	"\rversion_count\x18\x06 \x01(\x03R\fversionCount\x12G\n" +
 	"\rconfiguration\x18\a \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\"\x16\n" +
-	"\x14FinishImportResponse\"\xb2\x01\n" +
+	"\x14FinishImportResponse\"\xd9\x01\n" +
 	"\x15RecordHandoverRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12%\n" +
@@ -1465,7 +1475,8 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\vhistory_ids\x18\x04 \x03(\x04R\n" +
 	"historyIds\x12\x1f\n" +
 	"\vis_unlisted\x18\x05 \x01(\bR\n" +
-	"isUnlisted\"\x18\n" +
+	"isUnlisted\x12%\n" +
+	"\x0eis_overwritten\x18\x06 \x01(\bR\risOverwritten\"\x18\n" +
 	"\x16RecordHandoverResponse\"x\n" +
 	"\x13CancelImportRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +

@@ -356,6 +356,7 @@ func (m *RecordHandoverRequest) CloneVT() *RecordHandoverRequest {
 	r.Bucket = m.Bucket
 	r.DemotionCount = m.DemotionCount
 	r.IsUnlisted = m.IsUnlisted
+	r.IsOverwritten = m.IsOverwritten
 	if rhs := m.HistoryIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -952,6 +953,9 @@ func (this *RecordHandoverRequest) EqualVT(that *RecordHandoverRequest) bool {
 		}
 	}
 	if this.IsUnlisted != that.IsUnlisted {
+		return false
+	}
+	if this.IsOverwritten != that.IsOverwritten {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2047,6 +2051,16 @@ func (m *RecordHandoverRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOverwritten {
+		i--
+		if m.IsOverwritten {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsUnlisted {
 		i--
 		if m.IsUnlisted {
@@ -2664,6 +2678,9 @@ func (m *RecordHandoverRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.IsUnlisted {
+		n += 2
+	}
+	if m.IsOverwritten {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5696,6 +5713,26 @@ func (m *RecordHandoverRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnlisted = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverwritten", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverwritten = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

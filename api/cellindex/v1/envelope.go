@@ -3,7 +3,7 @@
 package cellindexv1
 
 // MethodCount is the number of methods of the IndexService.
-const MethodCount = 37
+const MethodCount = 38
 
 // MethodIndex returns the index of r's method in IndexService_ServiceDesc.Methods, or -1 if r has no body.
 func (r *Request) MethodIndex() int {
@@ -62,26 +62,28 @@ func (r *Request) MethodIndex() int {
 		return 25
 	case *Request_PutBucketStandby:
 		return 26
-	case *Request_GetBucketStandby:
+	case *Request_HoldGarbage:
 		return 27
-	case *Request_CreateMultipartUpload:
+	case *Request_GetBucketStandby:
 		return 28
-	case *Request_UploadPart:
+	case *Request_CreateMultipartUpload:
 		return 29
-	case *Request_CompleteMultipartUpload:
+	case *Request_UploadPart:
 		return 30
-	case *Request_AbortMultipartUpload:
+	case *Request_CompleteMultipartUpload:
 		return 31
-	case *Request_ListParts:
+	case *Request_AbortMultipartUpload:
 		return 32
-	case *Request_ListMultipartUploads:
+	case *Request_ListParts:
 		return 33
-	case *Request_FetchGarbage:
+	case *Request_ListMultipartUploads:
 		return 34
-	case *Request_AcknowledgeGarbage:
+	case *Request_FetchGarbage:
 		return 35
-	case *Request_ResolveLocation:
+	case *Request_AcknowledgeGarbage:
 		return 36
+	case *Request_ResolveLocation:
+		return 37
 	}
 	return -1
 }
@@ -143,6 +145,8 @@ func (r *Request) Message() RequestBody {
 		return body.PutVersion
 	case *Request_PutBucketStandby:
 		return body.PutBucketStandby
+	case *Request_HoldGarbage:
+		return body.HoldGarbage
 	case *Request_GetBucketStandby:
 		return body.GetBucketStandby
 	case *Request_CreateMultipartUpload:
@@ -222,6 +226,8 @@ func (r *Request) Account() string {
 		return body.PutVersion.GetAccount()
 	case *Request_PutBucketStandby:
 		return body.PutBucketStandby.GetAccount()
+	case *Request_HoldGarbage:
+		return body.HoldGarbage.GetAccount()
 	case *Request_GetBucketStandby:
 		return body.GetBucketStandby.GetAccount()
 	case *Request_CreateMultipartUpload:
@@ -295,6 +301,8 @@ func (r *Request) Bucket() string {
 		return body.PutVersion.GetBucket()
 	case *Request_PutBucketStandby:
 		return body.PutBucketStandby.GetBucket()
+	case *Request_HoldGarbage:
+		return body.HoldGarbage.GetBucket()
 	case *Request_GetBucketStandby:
 		return body.GetBucketStandby.GetBucket()
 	case *Request_CreateMultipartUpload:
@@ -368,6 +376,8 @@ func (r *Request) IsMutation() bool {
 		return true
 	case *Request_PutBucketStandby:
 		return true
+	case *Request_HoldGarbage:
+		return true
 	case *Request_CreateMultipartUpload:
 		return true
 	case *Request_UploadPart:
@@ -417,6 +427,8 @@ func (r *Request) BucketID() string {
 		return body.PutVersion.GetBucketId()
 	case *Request_PutBucketStandby:
 		return body.PutBucketStandby.GetBucketId()
+	case *Request_HoldGarbage:
+		return body.HoldGarbage.GetBucketId()
 	case *Request_CreateMultipartUpload:
 		return body.CreateMultipartUpload.GetBucketId()
 	case *Request_UploadPart:
@@ -478,6 +490,9 @@ func (r *Request) getMutationFields() mutationFields {
 		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
 	case *Request_PutBucketStandby:
 		m := body.PutBucketStandby
+		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
+	case *Request_HoldGarbage:
+		m := body.HoldGarbage
 		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
 	case *Request_CreateMultipartUpload:
 		m := body.CreateMultipartUpload
@@ -727,6 +742,12 @@ func (m *PutBucketStandbyRequest) Envelope() *Request {
 func (m *PutBucketStandbyResponse) Envelope() *Response {
 	return &Response{Body: &Response_PutBucketStandby{m}}
 }
+
+// Envelope implements RequestBody.
+func (m *HoldGarbageRequest) Envelope() *Request { return &Request{Body: &Request_HoldGarbage{m}} }
+
+// Envelope returns a Response that refers to m.
+func (m *HoldGarbageResponse) Envelope() *Response { return &Response{Body: &Response_HoldGarbage{m}} }
 
 // Envelope implements RequestBody.
 func (m *GetBucketStandbyRequest) Envelope() *Request {

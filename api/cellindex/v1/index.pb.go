@@ -63,6 +63,7 @@ type Request struct {
 	//	*Request_PutVersion
 	//	*Request_PutBucketStandby
 	//	*Request_GetBucketStandby
+	//	*Request_HoldGarbage
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -438,6 +439,15 @@ func (x *Request) GetGetBucketStandby() *GetBucketStandbyRequest {
 	return nil
 }
 
+func (x *Request) GetHoldGarbage() *HoldGarbageRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_HoldGarbage); ok {
+			return x.HoldGarbage
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -590,6 +600,10 @@ type Request_GetBucketStandby struct {
 	GetBucketStandby *GetBucketStandbyRequest `protobuf:"bytes,37,opt,name=get_bucket_standby,json=getBucketStandby,proto3,oneof"`
 }
 
+type Request_HoldGarbage struct {
+	HoldGarbage *HoldGarbageRequest `protobuf:"bytes,38,opt,name=hold_garbage,json=holdGarbage,proto3,oneof"`
+}
+
 func (*Request_GetObject) isRequest_Body() {}
 
 func (*Request_PutObject) isRequest_Body() {}
@@ -664,6 +678,8 @@ func (*Request_PutBucketStandby) isRequest_Body() {}
 
 func (*Request_GetBucketStandby) isRequest_Body() {}
 
+func (*Request_HoldGarbage) isRequest_Body() {}
+
 // Response holds the response of any IndexService method.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -706,6 +722,7 @@ type Response struct {
 	//	*Response_PutVersion
 	//	*Response_PutBucketStandby
 	//	*Response_GetBucketStandby
+	//	*Response_HoldGarbage
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1081,6 +1098,15 @@ func (x *Response) GetGetBucketStandby() *GetBucketStandbyResponse {
 	return nil
 }
 
+func (x *Response) GetHoldGarbage() *HoldGarbageResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_HoldGarbage); ok {
+			return x.HoldGarbage
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -1233,6 +1259,10 @@ type Response_GetBucketStandby struct {
 	GetBucketStandby *GetBucketStandbyResponse `protobuf:"bytes,37,opt,name=get_bucket_standby,json=getBucketStandby,proto3,oneof"`
 }
 
+type Response_HoldGarbage struct {
+	HoldGarbage *HoldGarbageResponse `protobuf:"bytes,38,opt,name=hold_garbage,json=holdGarbage,proto3,oneof"`
+}
+
 func (*Response_GetObject) isResponse_Body() {}
 
 func (*Response_PutObject) isResponse_Body() {}
@@ -1307,11 +1337,13 @@ func (*Response_PutBucketStandby) isResponse_Body() {}
 
 func (*Response_GetBucketStandby) isResponse_Body() {}
 
+func (*Response_HoldGarbage) isResponse_Body() {}
+
 var File_api_cellindex_v1_index_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/index.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/changes.proto\x1a\x1eapi/cellindex/v1/garbage.proto\x1a api/cellindex/v1/multipart.proto\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\x1a\"api/cellindex/v1/replication.proto\"\x83\x19\n" +
+	"\x1capi/cellindex/v1/index.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/changes.proto\x1a\x1eapi/cellindex/v1/garbage.proto\x1a api/cellindex/v1/multipart.proto\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\x1a\"api/cellindex/v1/replication.proto\"\xca\x19\n" +
 	"\aRequest\x12?\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x1e.cellindex.v1.GetObjectRequestH\x00R\tgetObject\x12?\n" +
@@ -1356,8 +1388,9 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\vput_version\x18# \x01(\v2\x1f.cellindex.v1.PutVersionRequestH\x00R\n" +
 	"putVersion\x12U\n" +
 	"\x12put_bucket_standby\x18$ \x01(\v2%.cellindex.v1.PutBucketStandbyRequestH\x00R\x10putBucketStandby\x12U\n" +
-	"\x12get_bucket_standby\x18% \x01(\v2%.cellindex.v1.GetBucketStandbyRequestH\x00R\x10getBucketStandbyB\x06\n" +
-	"\x04body\"\xa9\x19\n" +
+	"\x12get_bucket_standby\x18% \x01(\v2%.cellindex.v1.GetBucketStandbyRequestH\x00R\x10getBucketStandby\x12E\n" +
+	"\fhold_garbage\x18& \x01(\v2 .cellindex.v1.HoldGarbageRequestH\x00R\vholdGarbageB\x06\n" +
+	"\x04body\"\xf1\x19\n" +
 	"\bResponse\x12@\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x1f.cellindex.v1.GetObjectResponseH\x00R\tgetObject\x12@\n" +
@@ -1402,8 +1435,9 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\vput_version\x18# \x01(\v2 .cellindex.v1.PutVersionResponseH\x00R\n" +
 	"putVersion\x12V\n" +
 	"\x12put_bucket_standby\x18$ \x01(\v2&.cellindex.v1.PutBucketStandbyResponseH\x00R\x10putBucketStandby\x12V\n" +
-	"\x12get_bucket_standby\x18% \x01(\v2&.cellindex.v1.GetBucketStandbyResponseH\x00R\x10getBucketStandbyB\x06\n" +
-	"\x04body2\xc8\x1c\n" +
+	"\x12get_bucket_standby\x18% \x01(\v2&.cellindex.v1.GetBucketStandbyResponseH\x00R\x10getBucketStandby\x12F\n" +
+	"\fhold_garbage\x18& \x01(\v2!.cellindex.v1.HoldGarbageResponseH\x00R\vholdGarbageB\x06\n" +
+	"\x04body2\x9c\x1d\n" +
 	"\fIndexService\x12L\n" +
 	"\tGetObject\x12\x1e.cellindex.v1.GetObjectRequest\x1a\x1f.cellindex.v1.GetObjectResponse\x12L\n" +
 	"\tPutObject\x12\x1e.cellindex.v1.PutObjectRequest\x1a\x1f.cellindex.v1.PutObjectResponse\x12U\n" +
@@ -1432,7 +1466,8 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\x12PutObjectLegalHold\x12'.cellindex.v1.PutObjectLegalHoldRequest\x1a(.cellindex.v1.PutObjectLegalHoldResponse\x12O\n" +
 	"\n" +
 	"PutVersion\x12\x1f.cellindex.v1.PutVersionRequest\x1a .cellindex.v1.PutVersionResponse\x12a\n" +
-	"\x10PutBucketStandby\x12%.cellindex.v1.PutBucketStandbyRequest\x1a&.cellindex.v1.PutBucketStandbyResponse\x12a\n" +
+	"\x10PutBucketStandby\x12%.cellindex.v1.PutBucketStandbyRequest\x1a&.cellindex.v1.PutBucketStandbyResponse\x12R\n" +
+	"\vHoldGarbage\x12 .cellindex.v1.HoldGarbageRequest\x1a!.cellindex.v1.HoldGarbageResponse\x12a\n" +
 	"\x10GetBucketStandby\x12%.cellindex.v1.GetBucketStandbyRequest\x1a&.cellindex.v1.GetBucketStandbyResponse\x12p\n" +
 	"\x15CreateMultipartUpload\x12*.cellindex.v1.CreateMultipartUploadRequest\x1a+.cellindex.v1.CreateMultipartUploadResponse\x12O\n" +
 	"\n" +
@@ -1498,43 +1533,45 @@ var file_api_cellindex_v1_index_proto_goTypes = []any{
 	(*PutVersionRequest)(nil),                  // 36: cellindex.v1.PutVersionRequest
 	(*PutBucketStandbyRequest)(nil),            // 37: cellindex.v1.PutBucketStandbyRequest
 	(*GetBucketStandbyRequest)(nil),            // 38: cellindex.v1.GetBucketStandbyRequest
-	(*GetObjectResponse)(nil),                  // 39: cellindex.v1.GetObjectResponse
-	(*PutObjectResponse)(nil),                  // 40: cellindex.v1.PutObjectResponse
-	(*DeleteObjectResponse)(nil),               // 41: cellindex.v1.DeleteObjectResponse
-	(*ListObjectsResponse)(nil),                // 42: cellindex.v1.ListObjectsResponse
-	(*DeleteObjectsResponse)(nil),              // 43: cellindex.v1.DeleteObjectsResponse
-	(*ListObjectVersionsResponse)(nil),         // 44: cellindex.v1.ListObjectVersionsResponse
-	(*PutObjectTaggingResponse)(nil),           // 45: cellindex.v1.PutObjectTaggingResponse
-	(*GetObjectTaggingResponse)(nil),           // 46: cellindex.v1.GetObjectTaggingResponse
-	(*CreateBucketResponse)(nil),               // 47: cellindex.v1.CreateBucketResponse
-	(*DeleteBucketResponse)(nil),               // 48: cellindex.v1.DeleteBucketResponse
-	(*GetBucketResponse)(nil),                  // 49: cellindex.v1.GetBucketResponse
-	(*PutBucketVersioningResponse)(nil),        // 50: cellindex.v1.PutBucketVersioningResponse
-	(*GetBucketUsageResponse)(nil),             // 51: cellindex.v1.GetBucketUsageResponse
-	(*ListBucketsResponse)(nil),                // 52: cellindex.v1.ListBucketsResponse
-	(*CreateMultipartUploadResponse)(nil),      // 53: cellindex.v1.CreateMultipartUploadResponse
-	(*UploadPartResponse)(nil),                 // 54: cellindex.v1.UploadPartResponse
-	(*CompleteMultipartUploadResponse)(nil),    // 55: cellindex.v1.CompleteMultipartUploadResponse
-	(*AbortMultipartUploadResponse)(nil),       // 56: cellindex.v1.AbortMultipartUploadResponse
-	(*ListPartsResponse)(nil),                  // 57: cellindex.v1.ListPartsResponse
-	(*ListMultipartUploadsResponse)(nil),       // 58: cellindex.v1.ListMultipartUploadsResponse
-	(*FetchGarbageResponse)(nil),               // 59: cellindex.v1.FetchGarbageResponse
-	(*AcknowledgeGarbageResponse)(nil),         // 60: cellindex.v1.AcknowledgeGarbageResponse
-	(*ResolveLocationResponse)(nil),            // 61: cellindex.v1.ResolveLocationResponse
-	(*UpdateObjectLocationResponse)(nil),       // 62: cellindex.v1.UpdateObjectLocationResponse
-	(*PutObjectLockConfigurationResponse)(nil), // 63: cellindex.v1.PutObjectLockConfigurationResponse
-	(*GetObjectLockConfigurationResponse)(nil), // 64: cellindex.v1.GetObjectLockConfigurationResponse
-	(*PutObjectRetentionResponse)(nil),         // 65: cellindex.v1.PutObjectRetentionResponse
-	(*PutObjectLegalHoldResponse)(nil),         // 66: cellindex.v1.PutObjectLegalHoldResponse
-	(*PutBucketConfigurationResponse)(nil),     // 67: cellindex.v1.PutBucketConfigurationResponse
-	(*GetBucketConfigurationResponse)(nil),     // 68: cellindex.v1.GetBucketConfigurationResponse
-	(*PutFrontEndAttributesResponse)(nil),      // 69: cellindex.v1.PutFrontEndAttributesResponse
-	(*ScanBucketsResponse)(nil),                // 70: cellindex.v1.ScanBucketsResponse
-	(*PutBucketChangeFeedResponse)(nil),        // 71: cellindex.v1.PutBucketChangeFeedResponse
-	(*ReadChangesResponse)(nil),                // 72: cellindex.v1.ReadChangesResponse
-	(*PutVersionResponse)(nil),                 // 73: cellindex.v1.PutVersionResponse
-	(*PutBucketStandbyResponse)(nil),           // 74: cellindex.v1.PutBucketStandbyResponse
-	(*GetBucketStandbyResponse)(nil),           // 75: cellindex.v1.GetBucketStandbyResponse
+	(*HoldGarbageRequest)(nil),                 // 39: cellindex.v1.HoldGarbageRequest
+	(*GetObjectResponse)(nil),                  // 40: cellindex.v1.GetObjectResponse
+	(*PutObjectResponse)(nil),                  // 41: cellindex.v1.PutObjectResponse
+	(*DeleteObjectResponse)(nil),               // 42: cellindex.v1.DeleteObjectResponse
+	(*ListObjectsResponse)(nil),                // 43: cellindex.v1.ListObjectsResponse
+	(*DeleteObjectsResponse)(nil),              // 44: cellindex.v1.DeleteObjectsResponse
+	(*ListObjectVersionsResponse)(nil),         // 45: cellindex.v1.ListObjectVersionsResponse
+	(*PutObjectTaggingResponse)(nil),           // 46: cellindex.v1.PutObjectTaggingResponse
+	(*GetObjectTaggingResponse)(nil),           // 47: cellindex.v1.GetObjectTaggingResponse
+	(*CreateBucketResponse)(nil),               // 48: cellindex.v1.CreateBucketResponse
+	(*DeleteBucketResponse)(nil),               // 49: cellindex.v1.DeleteBucketResponse
+	(*GetBucketResponse)(nil),                  // 50: cellindex.v1.GetBucketResponse
+	(*PutBucketVersioningResponse)(nil),        // 51: cellindex.v1.PutBucketVersioningResponse
+	(*GetBucketUsageResponse)(nil),             // 52: cellindex.v1.GetBucketUsageResponse
+	(*ListBucketsResponse)(nil),                // 53: cellindex.v1.ListBucketsResponse
+	(*CreateMultipartUploadResponse)(nil),      // 54: cellindex.v1.CreateMultipartUploadResponse
+	(*UploadPartResponse)(nil),                 // 55: cellindex.v1.UploadPartResponse
+	(*CompleteMultipartUploadResponse)(nil),    // 56: cellindex.v1.CompleteMultipartUploadResponse
+	(*AbortMultipartUploadResponse)(nil),       // 57: cellindex.v1.AbortMultipartUploadResponse
+	(*ListPartsResponse)(nil),                  // 58: cellindex.v1.ListPartsResponse
+	(*ListMultipartUploadsResponse)(nil),       // 59: cellindex.v1.ListMultipartUploadsResponse
+	(*FetchGarbageResponse)(nil),               // 60: cellindex.v1.FetchGarbageResponse
+	(*AcknowledgeGarbageResponse)(nil),         // 61: cellindex.v1.AcknowledgeGarbageResponse
+	(*ResolveLocationResponse)(nil),            // 62: cellindex.v1.ResolveLocationResponse
+	(*UpdateObjectLocationResponse)(nil),       // 63: cellindex.v1.UpdateObjectLocationResponse
+	(*PutObjectLockConfigurationResponse)(nil), // 64: cellindex.v1.PutObjectLockConfigurationResponse
+	(*GetObjectLockConfigurationResponse)(nil), // 65: cellindex.v1.GetObjectLockConfigurationResponse
+	(*PutObjectRetentionResponse)(nil),         // 66: cellindex.v1.PutObjectRetentionResponse
+	(*PutObjectLegalHoldResponse)(nil),         // 67: cellindex.v1.PutObjectLegalHoldResponse
+	(*PutBucketConfigurationResponse)(nil),     // 68: cellindex.v1.PutBucketConfigurationResponse
+	(*GetBucketConfigurationResponse)(nil),     // 69: cellindex.v1.GetBucketConfigurationResponse
+	(*PutFrontEndAttributesResponse)(nil),      // 70: cellindex.v1.PutFrontEndAttributesResponse
+	(*ScanBucketsResponse)(nil),                // 71: cellindex.v1.ScanBucketsResponse
+	(*PutBucketChangeFeedResponse)(nil),        // 72: cellindex.v1.PutBucketChangeFeedResponse
+	(*ReadChangesResponse)(nil),                // 73: cellindex.v1.ReadChangesResponse
+	(*PutVersionResponse)(nil),                 // 74: cellindex.v1.PutVersionResponse
+	(*PutBucketStandbyResponse)(nil),           // 75: cellindex.v1.PutBucketStandbyResponse
+	(*GetBucketStandbyResponse)(nil),           // 76: cellindex.v1.GetBucketStandbyResponse
+	(*HoldGarbageResponse)(nil),                // 77: cellindex.v1.HoldGarbageResponse
 }
 var file_api_cellindex_v1_index_proto_depIdxs = []int32{
 	2,   // 0: cellindex.v1.Request.get_object:type_name -> cellindex.v1.GetObjectRequest
@@ -1574,122 +1611,126 @@ var file_api_cellindex_v1_index_proto_depIdxs = []int32{
 	36,  // 34: cellindex.v1.Request.put_version:type_name -> cellindex.v1.PutVersionRequest
 	37,  // 35: cellindex.v1.Request.put_bucket_standby:type_name -> cellindex.v1.PutBucketStandbyRequest
 	38,  // 36: cellindex.v1.Request.get_bucket_standby:type_name -> cellindex.v1.GetBucketStandbyRequest
-	39,  // 37: cellindex.v1.Response.get_object:type_name -> cellindex.v1.GetObjectResponse
-	40,  // 38: cellindex.v1.Response.put_object:type_name -> cellindex.v1.PutObjectResponse
-	41,  // 39: cellindex.v1.Response.delete_object:type_name -> cellindex.v1.DeleteObjectResponse
-	42,  // 40: cellindex.v1.Response.list_objects:type_name -> cellindex.v1.ListObjectsResponse
-	43,  // 41: cellindex.v1.Response.delete_objects:type_name -> cellindex.v1.DeleteObjectsResponse
-	44,  // 42: cellindex.v1.Response.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsResponse
-	45,  // 43: cellindex.v1.Response.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingResponse
-	46,  // 44: cellindex.v1.Response.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingResponse
-	47,  // 45: cellindex.v1.Response.create_bucket:type_name -> cellindex.v1.CreateBucketResponse
-	48,  // 46: cellindex.v1.Response.delete_bucket:type_name -> cellindex.v1.DeleteBucketResponse
-	49,  // 47: cellindex.v1.Response.get_bucket:type_name -> cellindex.v1.GetBucketResponse
-	50,  // 48: cellindex.v1.Response.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningResponse
-	51,  // 49: cellindex.v1.Response.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageResponse
-	52,  // 50: cellindex.v1.Response.list_buckets:type_name -> cellindex.v1.ListBucketsResponse
-	53,  // 51: cellindex.v1.Response.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadResponse
-	54,  // 52: cellindex.v1.Response.upload_part:type_name -> cellindex.v1.UploadPartResponse
-	55,  // 53: cellindex.v1.Response.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadResponse
-	56,  // 54: cellindex.v1.Response.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadResponse
-	57,  // 55: cellindex.v1.Response.list_parts:type_name -> cellindex.v1.ListPartsResponse
-	58,  // 56: cellindex.v1.Response.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsResponse
-	59,  // 57: cellindex.v1.Response.fetch_garbage:type_name -> cellindex.v1.FetchGarbageResponse
-	60,  // 58: cellindex.v1.Response.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageResponse
-	61,  // 59: cellindex.v1.Response.resolve_location:type_name -> cellindex.v1.ResolveLocationResponse
-	62,  // 60: cellindex.v1.Response.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationResponse
-	63,  // 61: cellindex.v1.Response.put_object_lock_configuration:type_name -> cellindex.v1.PutObjectLockConfigurationResponse
-	64,  // 62: cellindex.v1.Response.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationResponse
-	65,  // 63: cellindex.v1.Response.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionResponse
-	66,  // 64: cellindex.v1.Response.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldResponse
-	67,  // 65: cellindex.v1.Response.put_bucket_configuration:type_name -> cellindex.v1.PutBucketConfigurationResponse
-	68,  // 66: cellindex.v1.Response.get_bucket_configuration:type_name -> cellindex.v1.GetBucketConfigurationResponse
-	69,  // 67: cellindex.v1.Response.put_front_end_attributes:type_name -> cellindex.v1.PutFrontEndAttributesResponse
-	70,  // 68: cellindex.v1.Response.scan_buckets:type_name -> cellindex.v1.ScanBucketsResponse
-	71,  // 69: cellindex.v1.Response.put_bucket_change_feed:type_name -> cellindex.v1.PutBucketChangeFeedResponse
-	72,  // 70: cellindex.v1.Response.read_changes:type_name -> cellindex.v1.ReadChangesResponse
-	73,  // 71: cellindex.v1.Response.put_version:type_name -> cellindex.v1.PutVersionResponse
-	74,  // 72: cellindex.v1.Response.put_bucket_standby:type_name -> cellindex.v1.PutBucketStandbyResponse
-	75,  // 73: cellindex.v1.Response.get_bucket_standby:type_name -> cellindex.v1.GetBucketStandbyResponse
-	2,   // 74: cellindex.v1.IndexService.GetObject:input_type -> cellindex.v1.GetObjectRequest
-	3,   // 75: cellindex.v1.IndexService.PutObject:input_type -> cellindex.v1.PutObjectRequest
-	4,   // 76: cellindex.v1.IndexService.DeleteObject:input_type -> cellindex.v1.DeleteObjectRequest
-	5,   // 77: cellindex.v1.IndexService.ListObjects:input_type -> cellindex.v1.ListObjectsRequest
-	6,   // 78: cellindex.v1.IndexService.DeleteObjects:input_type -> cellindex.v1.DeleteObjectsRequest
-	7,   // 79: cellindex.v1.IndexService.ListObjectVersions:input_type -> cellindex.v1.ListObjectVersionsRequest
-	8,   // 80: cellindex.v1.IndexService.PutObjectTagging:input_type -> cellindex.v1.PutObjectTaggingRequest
-	9,   // 81: cellindex.v1.IndexService.GetObjectTagging:input_type -> cellindex.v1.GetObjectTaggingRequest
-	25,  // 82: cellindex.v1.IndexService.UpdateObjectLocation:input_type -> cellindex.v1.UpdateObjectLocationRequest
-	10,  // 83: cellindex.v1.IndexService.CreateBucket:input_type -> cellindex.v1.CreateBucketRequest
-	11,  // 84: cellindex.v1.IndexService.DeleteBucket:input_type -> cellindex.v1.DeleteBucketRequest
-	12,  // 85: cellindex.v1.IndexService.GetBucket:input_type -> cellindex.v1.GetBucketRequest
-	13,  // 86: cellindex.v1.IndexService.PutBucketVersioning:input_type -> cellindex.v1.PutBucketVersioningRequest
-	14,  // 87: cellindex.v1.IndexService.GetBucketUsage:input_type -> cellindex.v1.GetBucketUsageRequest
-	15,  // 88: cellindex.v1.IndexService.ListBuckets:input_type -> cellindex.v1.ListBucketsRequest
-	30,  // 89: cellindex.v1.IndexService.PutBucketConfiguration:input_type -> cellindex.v1.PutBucketConfigurationRequest
-	31,  // 90: cellindex.v1.IndexService.GetBucketConfiguration:input_type -> cellindex.v1.GetBucketConfigurationRequest
-	32,  // 91: cellindex.v1.IndexService.PutFrontEndAttributes:input_type -> cellindex.v1.PutFrontEndAttributesRequest
-	33,  // 92: cellindex.v1.IndexService.ScanBuckets:input_type -> cellindex.v1.ScanBucketsRequest
-	34,  // 93: cellindex.v1.IndexService.PutBucketChangeFeed:input_type -> cellindex.v1.PutBucketChangeFeedRequest
-	35,  // 94: cellindex.v1.IndexService.ReadChanges:input_type -> cellindex.v1.ReadChangesRequest
-	26,  // 95: cellindex.v1.IndexService.PutObjectLockConfiguration:input_type -> cellindex.v1.PutObjectLockConfigurationRequest
-	27,  // 96: cellindex.v1.IndexService.GetObjectLockConfiguration:input_type -> cellindex.v1.GetObjectLockConfigurationRequest
-	28,  // 97: cellindex.v1.IndexService.PutObjectRetention:input_type -> cellindex.v1.PutObjectRetentionRequest
-	29,  // 98: cellindex.v1.IndexService.PutObjectLegalHold:input_type -> cellindex.v1.PutObjectLegalHoldRequest
-	36,  // 99: cellindex.v1.IndexService.PutVersion:input_type -> cellindex.v1.PutVersionRequest
-	37,  // 100: cellindex.v1.IndexService.PutBucketStandby:input_type -> cellindex.v1.PutBucketStandbyRequest
-	38,  // 101: cellindex.v1.IndexService.GetBucketStandby:input_type -> cellindex.v1.GetBucketStandbyRequest
-	16,  // 102: cellindex.v1.IndexService.CreateMultipartUpload:input_type -> cellindex.v1.CreateMultipartUploadRequest
-	17,  // 103: cellindex.v1.IndexService.UploadPart:input_type -> cellindex.v1.UploadPartRequest
-	18,  // 104: cellindex.v1.IndexService.CompleteMultipartUpload:input_type -> cellindex.v1.CompleteMultipartUploadRequest
-	19,  // 105: cellindex.v1.IndexService.AbortMultipartUpload:input_type -> cellindex.v1.AbortMultipartUploadRequest
-	20,  // 106: cellindex.v1.IndexService.ListParts:input_type -> cellindex.v1.ListPartsRequest
-	21,  // 107: cellindex.v1.IndexService.ListMultipartUploads:input_type -> cellindex.v1.ListMultipartUploadsRequest
-	22,  // 108: cellindex.v1.IndexService.FetchGarbage:input_type -> cellindex.v1.FetchGarbageRequest
-	23,  // 109: cellindex.v1.IndexService.AcknowledgeGarbage:input_type -> cellindex.v1.AcknowledgeGarbageRequest
-	24,  // 110: cellindex.v1.IndexService.ResolveLocation:input_type -> cellindex.v1.ResolveLocationRequest
-	39,  // 111: cellindex.v1.IndexService.GetObject:output_type -> cellindex.v1.GetObjectResponse
-	40,  // 112: cellindex.v1.IndexService.PutObject:output_type -> cellindex.v1.PutObjectResponse
-	41,  // 113: cellindex.v1.IndexService.DeleteObject:output_type -> cellindex.v1.DeleteObjectResponse
-	42,  // 114: cellindex.v1.IndexService.ListObjects:output_type -> cellindex.v1.ListObjectsResponse
-	43,  // 115: cellindex.v1.IndexService.DeleteObjects:output_type -> cellindex.v1.DeleteObjectsResponse
-	44,  // 116: cellindex.v1.IndexService.ListObjectVersions:output_type -> cellindex.v1.ListObjectVersionsResponse
-	45,  // 117: cellindex.v1.IndexService.PutObjectTagging:output_type -> cellindex.v1.PutObjectTaggingResponse
-	46,  // 118: cellindex.v1.IndexService.GetObjectTagging:output_type -> cellindex.v1.GetObjectTaggingResponse
-	62,  // 119: cellindex.v1.IndexService.UpdateObjectLocation:output_type -> cellindex.v1.UpdateObjectLocationResponse
-	47,  // 120: cellindex.v1.IndexService.CreateBucket:output_type -> cellindex.v1.CreateBucketResponse
-	48,  // 121: cellindex.v1.IndexService.DeleteBucket:output_type -> cellindex.v1.DeleteBucketResponse
-	49,  // 122: cellindex.v1.IndexService.GetBucket:output_type -> cellindex.v1.GetBucketResponse
-	50,  // 123: cellindex.v1.IndexService.PutBucketVersioning:output_type -> cellindex.v1.PutBucketVersioningResponse
-	51,  // 124: cellindex.v1.IndexService.GetBucketUsage:output_type -> cellindex.v1.GetBucketUsageResponse
-	52,  // 125: cellindex.v1.IndexService.ListBuckets:output_type -> cellindex.v1.ListBucketsResponse
-	67,  // 126: cellindex.v1.IndexService.PutBucketConfiguration:output_type -> cellindex.v1.PutBucketConfigurationResponse
-	68,  // 127: cellindex.v1.IndexService.GetBucketConfiguration:output_type -> cellindex.v1.GetBucketConfigurationResponse
-	69,  // 128: cellindex.v1.IndexService.PutFrontEndAttributes:output_type -> cellindex.v1.PutFrontEndAttributesResponse
-	70,  // 129: cellindex.v1.IndexService.ScanBuckets:output_type -> cellindex.v1.ScanBucketsResponse
-	71,  // 130: cellindex.v1.IndexService.PutBucketChangeFeed:output_type -> cellindex.v1.PutBucketChangeFeedResponse
-	72,  // 131: cellindex.v1.IndexService.ReadChanges:output_type -> cellindex.v1.ReadChangesResponse
-	63,  // 132: cellindex.v1.IndexService.PutObjectLockConfiguration:output_type -> cellindex.v1.PutObjectLockConfigurationResponse
-	64,  // 133: cellindex.v1.IndexService.GetObjectLockConfiguration:output_type -> cellindex.v1.GetObjectLockConfigurationResponse
-	65,  // 134: cellindex.v1.IndexService.PutObjectRetention:output_type -> cellindex.v1.PutObjectRetentionResponse
-	66,  // 135: cellindex.v1.IndexService.PutObjectLegalHold:output_type -> cellindex.v1.PutObjectLegalHoldResponse
-	73,  // 136: cellindex.v1.IndexService.PutVersion:output_type -> cellindex.v1.PutVersionResponse
-	74,  // 137: cellindex.v1.IndexService.PutBucketStandby:output_type -> cellindex.v1.PutBucketStandbyResponse
-	75,  // 138: cellindex.v1.IndexService.GetBucketStandby:output_type -> cellindex.v1.GetBucketStandbyResponse
-	53,  // 139: cellindex.v1.IndexService.CreateMultipartUpload:output_type -> cellindex.v1.CreateMultipartUploadResponse
-	54,  // 140: cellindex.v1.IndexService.UploadPart:output_type -> cellindex.v1.UploadPartResponse
-	55,  // 141: cellindex.v1.IndexService.CompleteMultipartUpload:output_type -> cellindex.v1.CompleteMultipartUploadResponse
-	56,  // 142: cellindex.v1.IndexService.AbortMultipartUpload:output_type -> cellindex.v1.AbortMultipartUploadResponse
-	57,  // 143: cellindex.v1.IndexService.ListParts:output_type -> cellindex.v1.ListPartsResponse
-	58,  // 144: cellindex.v1.IndexService.ListMultipartUploads:output_type -> cellindex.v1.ListMultipartUploadsResponse
-	59,  // 145: cellindex.v1.IndexService.FetchGarbage:output_type -> cellindex.v1.FetchGarbageResponse
-	60,  // 146: cellindex.v1.IndexService.AcknowledgeGarbage:output_type -> cellindex.v1.AcknowledgeGarbageResponse
-	61,  // 147: cellindex.v1.IndexService.ResolveLocation:output_type -> cellindex.v1.ResolveLocationResponse
-	111, // [111:148] is the sub-list for method output_type
-	74,  // [74:111] is the sub-list for method input_type
-	74,  // [74:74] is the sub-list for extension type_name
-	74,  // [74:74] is the sub-list for extension extendee
-	0,   // [0:74] is the sub-list for field type_name
+	39,  // 37: cellindex.v1.Request.hold_garbage:type_name -> cellindex.v1.HoldGarbageRequest
+	40,  // 38: cellindex.v1.Response.get_object:type_name -> cellindex.v1.GetObjectResponse
+	41,  // 39: cellindex.v1.Response.put_object:type_name -> cellindex.v1.PutObjectResponse
+	42,  // 40: cellindex.v1.Response.delete_object:type_name -> cellindex.v1.DeleteObjectResponse
+	43,  // 41: cellindex.v1.Response.list_objects:type_name -> cellindex.v1.ListObjectsResponse
+	44,  // 42: cellindex.v1.Response.delete_objects:type_name -> cellindex.v1.DeleteObjectsResponse
+	45,  // 43: cellindex.v1.Response.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsResponse
+	46,  // 44: cellindex.v1.Response.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingResponse
+	47,  // 45: cellindex.v1.Response.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingResponse
+	48,  // 46: cellindex.v1.Response.create_bucket:type_name -> cellindex.v1.CreateBucketResponse
+	49,  // 47: cellindex.v1.Response.delete_bucket:type_name -> cellindex.v1.DeleteBucketResponse
+	50,  // 48: cellindex.v1.Response.get_bucket:type_name -> cellindex.v1.GetBucketResponse
+	51,  // 49: cellindex.v1.Response.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningResponse
+	52,  // 50: cellindex.v1.Response.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageResponse
+	53,  // 51: cellindex.v1.Response.list_buckets:type_name -> cellindex.v1.ListBucketsResponse
+	54,  // 52: cellindex.v1.Response.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadResponse
+	55,  // 53: cellindex.v1.Response.upload_part:type_name -> cellindex.v1.UploadPartResponse
+	56,  // 54: cellindex.v1.Response.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadResponse
+	57,  // 55: cellindex.v1.Response.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadResponse
+	58,  // 56: cellindex.v1.Response.list_parts:type_name -> cellindex.v1.ListPartsResponse
+	59,  // 57: cellindex.v1.Response.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsResponse
+	60,  // 58: cellindex.v1.Response.fetch_garbage:type_name -> cellindex.v1.FetchGarbageResponse
+	61,  // 59: cellindex.v1.Response.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageResponse
+	62,  // 60: cellindex.v1.Response.resolve_location:type_name -> cellindex.v1.ResolveLocationResponse
+	63,  // 61: cellindex.v1.Response.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationResponse
+	64,  // 62: cellindex.v1.Response.put_object_lock_configuration:type_name -> cellindex.v1.PutObjectLockConfigurationResponse
+	65,  // 63: cellindex.v1.Response.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationResponse
+	66,  // 64: cellindex.v1.Response.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionResponse
+	67,  // 65: cellindex.v1.Response.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldResponse
+	68,  // 66: cellindex.v1.Response.put_bucket_configuration:type_name -> cellindex.v1.PutBucketConfigurationResponse
+	69,  // 67: cellindex.v1.Response.get_bucket_configuration:type_name -> cellindex.v1.GetBucketConfigurationResponse
+	70,  // 68: cellindex.v1.Response.put_front_end_attributes:type_name -> cellindex.v1.PutFrontEndAttributesResponse
+	71,  // 69: cellindex.v1.Response.scan_buckets:type_name -> cellindex.v1.ScanBucketsResponse
+	72,  // 70: cellindex.v1.Response.put_bucket_change_feed:type_name -> cellindex.v1.PutBucketChangeFeedResponse
+	73,  // 71: cellindex.v1.Response.read_changes:type_name -> cellindex.v1.ReadChangesResponse
+	74,  // 72: cellindex.v1.Response.put_version:type_name -> cellindex.v1.PutVersionResponse
+	75,  // 73: cellindex.v1.Response.put_bucket_standby:type_name -> cellindex.v1.PutBucketStandbyResponse
+	76,  // 74: cellindex.v1.Response.get_bucket_standby:type_name -> cellindex.v1.GetBucketStandbyResponse
+	77,  // 75: cellindex.v1.Response.hold_garbage:type_name -> cellindex.v1.HoldGarbageResponse
+	2,   // 76: cellindex.v1.IndexService.GetObject:input_type -> cellindex.v1.GetObjectRequest
+	3,   // 77: cellindex.v1.IndexService.PutObject:input_type -> cellindex.v1.PutObjectRequest
+	4,   // 78: cellindex.v1.IndexService.DeleteObject:input_type -> cellindex.v1.DeleteObjectRequest
+	5,   // 79: cellindex.v1.IndexService.ListObjects:input_type -> cellindex.v1.ListObjectsRequest
+	6,   // 80: cellindex.v1.IndexService.DeleteObjects:input_type -> cellindex.v1.DeleteObjectsRequest
+	7,   // 81: cellindex.v1.IndexService.ListObjectVersions:input_type -> cellindex.v1.ListObjectVersionsRequest
+	8,   // 82: cellindex.v1.IndexService.PutObjectTagging:input_type -> cellindex.v1.PutObjectTaggingRequest
+	9,   // 83: cellindex.v1.IndexService.GetObjectTagging:input_type -> cellindex.v1.GetObjectTaggingRequest
+	25,  // 84: cellindex.v1.IndexService.UpdateObjectLocation:input_type -> cellindex.v1.UpdateObjectLocationRequest
+	10,  // 85: cellindex.v1.IndexService.CreateBucket:input_type -> cellindex.v1.CreateBucketRequest
+	11,  // 86: cellindex.v1.IndexService.DeleteBucket:input_type -> cellindex.v1.DeleteBucketRequest
+	12,  // 87: cellindex.v1.IndexService.GetBucket:input_type -> cellindex.v1.GetBucketRequest
+	13,  // 88: cellindex.v1.IndexService.PutBucketVersioning:input_type -> cellindex.v1.PutBucketVersioningRequest
+	14,  // 89: cellindex.v1.IndexService.GetBucketUsage:input_type -> cellindex.v1.GetBucketUsageRequest
+	15,  // 90: cellindex.v1.IndexService.ListBuckets:input_type -> cellindex.v1.ListBucketsRequest
+	30,  // 91: cellindex.v1.IndexService.PutBucketConfiguration:input_type -> cellindex.v1.PutBucketConfigurationRequest
+	31,  // 92: cellindex.v1.IndexService.GetBucketConfiguration:input_type -> cellindex.v1.GetBucketConfigurationRequest
+	32,  // 93: cellindex.v1.IndexService.PutFrontEndAttributes:input_type -> cellindex.v1.PutFrontEndAttributesRequest
+	33,  // 94: cellindex.v1.IndexService.ScanBuckets:input_type -> cellindex.v1.ScanBucketsRequest
+	34,  // 95: cellindex.v1.IndexService.PutBucketChangeFeed:input_type -> cellindex.v1.PutBucketChangeFeedRequest
+	35,  // 96: cellindex.v1.IndexService.ReadChanges:input_type -> cellindex.v1.ReadChangesRequest
+	26,  // 97: cellindex.v1.IndexService.PutObjectLockConfiguration:input_type -> cellindex.v1.PutObjectLockConfigurationRequest
+	27,  // 98: cellindex.v1.IndexService.GetObjectLockConfiguration:input_type -> cellindex.v1.GetObjectLockConfigurationRequest
+	28,  // 99: cellindex.v1.IndexService.PutObjectRetention:input_type -> cellindex.v1.PutObjectRetentionRequest
+	29,  // 100: cellindex.v1.IndexService.PutObjectLegalHold:input_type -> cellindex.v1.PutObjectLegalHoldRequest
+	36,  // 101: cellindex.v1.IndexService.PutVersion:input_type -> cellindex.v1.PutVersionRequest
+	37,  // 102: cellindex.v1.IndexService.PutBucketStandby:input_type -> cellindex.v1.PutBucketStandbyRequest
+	39,  // 103: cellindex.v1.IndexService.HoldGarbage:input_type -> cellindex.v1.HoldGarbageRequest
+	38,  // 104: cellindex.v1.IndexService.GetBucketStandby:input_type -> cellindex.v1.GetBucketStandbyRequest
+	16,  // 105: cellindex.v1.IndexService.CreateMultipartUpload:input_type -> cellindex.v1.CreateMultipartUploadRequest
+	17,  // 106: cellindex.v1.IndexService.UploadPart:input_type -> cellindex.v1.UploadPartRequest
+	18,  // 107: cellindex.v1.IndexService.CompleteMultipartUpload:input_type -> cellindex.v1.CompleteMultipartUploadRequest
+	19,  // 108: cellindex.v1.IndexService.AbortMultipartUpload:input_type -> cellindex.v1.AbortMultipartUploadRequest
+	20,  // 109: cellindex.v1.IndexService.ListParts:input_type -> cellindex.v1.ListPartsRequest
+	21,  // 110: cellindex.v1.IndexService.ListMultipartUploads:input_type -> cellindex.v1.ListMultipartUploadsRequest
+	22,  // 111: cellindex.v1.IndexService.FetchGarbage:input_type -> cellindex.v1.FetchGarbageRequest
+	23,  // 112: cellindex.v1.IndexService.AcknowledgeGarbage:input_type -> cellindex.v1.AcknowledgeGarbageRequest
+	24,  // 113: cellindex.v1.IndexService.ResolveLocation:input_type -> cellindex.v1.ResolveLocationRequest
+	40,  // 114: cellindex.v1.IndexService.GetObject:output_type -> cellindex.v1.GetObjectResponse
+	41,  // 115: cellindex.v1.IndexService.PutObject:output_type -> cellindex.v1.PutObjectResponse
+	42,  // 116: cellindex.v1.IndexService.DeleteObject:output_type -> cellindex.v1.DeleteObjectResponse
+	43,  // 117: cellindex.v1.IndexService.ListObjects:output_type -> cellindex.v1.ListObjectsResponse
+	44,  // 118: cellindex.v1.IndexService.DeleteObjects:output_type -> cellindex.v1.DeleteObjectsResponse
+	45,  // 119: cellindex.v1.IndexService.ListObjectVersions:output_type -> cellindex.v1.ListObjectVersionsResponse
+	46,  // 120: cellindex.v1.IndexService.PutObjectTagging:output_type -> cellindex.v1.PutObjectTaggingResponse
+	47,  // 121: cellindex.v1.IndexService.GetObjectTagging:output_type -> cellindex.v1.GetObjectTaggingResponse
+	63,  // 122: cellindex.v1.IndexService.UpdateObjectLocation:output_type -> cellindex.v1.UpdateObjectLocationResponse
+	48,  // 123: cellindex.v1.IndexService.CreateBucket:output_type -> cellindex.v1.CreateBucketResponse
+	49,  // 124: cellindex.v1.IndexService.DeleteBucket:output_type -> cellindex.v1.DeleteBucketResponse
+	50,  // 125: cellindex.v1.IndexService.GetBucket:output_type -> cellindex.v1.GetBucketResponse
+	51,  // 126: cellindex.v1.IndexService.PutBucketVersioning:output_type -> cellindex.v1.PutBucketVersioningResponse
+	52,  // 127: cellindex.v1.IndexService.GetBucketUsage:output_type -> cellindex.v1.GetBucketUsageResponse
+	53,  // 128: cellindex.v1.IndexService.ListBuckets:output_type -> cellindex.v1.ListBucketsResponse
+	68,  // 129: cellindex.v1.IndexService.PutBucketConfiguration:output_type -> cellindex.v1.PutBucketConfigurationResponse
+	69,  // 130: cellindex.v1.IndexService.GetBucketConfiguration:output_type -> cellindex.v1.GetBucketConfigurationResponse
+	70,  // 131: cellindex.v1.IndexService.PutFrontEndAttributes:output_type -> cellindex.v1.PutFrontEndAttributesResponse
+	71,  // 132: cellindex.v1.IndexService.ScanBuckets:output_type -> cellindex.v1.ScanBucketsResponse
+	72,  // 133: cellindex.v1.IndexService.PutBucketChangeFeed:output_type -> cellindex.v1.PutBucketChangeFeedResponse
+	73,  // 134: cellindex.v1.IndexService.ReadChanges:output_type -> cellindex.v1.ReadChangesResponse
+	64,  // 135: cellindex.v1.IndexService.PutObjectLockConfiguration:output_type -> cellindex.v1.PutObjectLockConfigurationResponse
+	65,  // 136: cellindex.v1.IndexService.GetObjectLockConfiguration:output_type -> cellindex.v1.GetObjectLockConfigurationResponse
+	66,  // 137: cellindex.v1.IndexService.PutObjectRetention:output_type -> cellindex.v1.PutObjectRetentionResponse
+	67,  // 138: cellindex.v1.IndexService.PutObjectLegalHold:output_type -> cellindex.v1.PutObjectLegalHoldResponse
+	74,  // 139: cellindex.v1.IndexService.PutVersion:output_type -> cellindex.v1.PutVersionResponse
+	75,  // 140: cellindex.v1.IndexService.PutBucketStandby:output_type -> cellindex.v1.PutBucketStandbyResponse
+	77,  // 141: cellindex.v1.IndexService.HoldGarbage:output_type -> cellindex.v1.HoldGarbageResponse
+	76,  // 142: cellindex.v1.IndexService.GetBucketStandby:output_type -> cellindex.v1.GetBucketStandbyResponse
+	54,  // 143: cellindex.v1.IndexService.CreateMultipartUpload:output_type -> cellindex.v1.CreateMultipartUploadResponse
+	55,  // 144: cellindex.v1.IndexService.UploadPart:output_type -> cellindex.v1.UploadPartResponse
+	56,  // 145: cellindex.v1.IndexService.CompleteMultipartUpload:output_type -> cellindex.v1.CompleteMultipartUploadResponse
+	57,  // 146: cellindex.v1.IndexService.AbortMultipartUpload:output_type -> cellindex.v1.AbortMultipartUploadResponse
+	58,  // 147: cellindex.v1.IndexService.ListParts:output_type -> cellindex.v1.ListPartsResponse
+	59,  // 148: cellindex.v1.IndexService.ListMultipartUploads:output_type -> cellindex.v1.ListMultipartUploadsResponse
+	60,  // 149: cellindex.v1.IndexService.FetchGarbage:output_type -> cellindex.v1.FetchGarbageResponse
+	61,  // 150: cellindex.v1.IndexService.AcknowledgeGarbage:output_type -> cellindex.v1.AcknowledgeGarbageResponse
+	62,  // 151: cellindex.v1.IndexService.ResolveLocation:output_type -> cellindex.v1.ResolveLocationResponse
+	114, // [114:152] is the sub-list for method output_type
+	76,  // [76:114] is the sub-list for method input_type
+	76,  // [76:76] is the sub-list for extension type_name
+	76,  // [76:76] is the sub-list for extension extendee
+	0,   // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_index_proto_init() }
@@ -1742,6 +1783,7 @@ func file_api_cellindex_v1_index_proto_init() {
 		(*Request_PutVersion)(nil),
 		(*Request_PutBucketStandby)(nil),
 		(*Request_GetBucketStandby)(nil),
+		(*Request_HoldGarbage)(nil),
 	}
 	file_api_cellindex_v1_index_proto_msgTypes[1].OneofWrappers = []any{
 		(*Response_GetObject)(nil),
@@ -1781,6 +1823,7 @@ func file_api_cellindex_v1_index_proto_init() {
 		(*Response_PutVersion)(nil),
 		(*Response_PutBucketStandby)(nil),
 		(*Response_GetBucketStandby)(nil),
+		(*Response_HoldGarbage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -46,6 +46,7 @@ const (
 	IndexService_PutObjectLegalHold_FullMethodName         = "/cellindex.v1.IndexService/PutObjectLegalHold"
 	IndexService_PutVersion_FullMethodName                 = "/cellindex.v1.IndexService/PutVersion"
 	IndexService_PutBucketStandby_FullMethodName           = "/cellindex.v1.IndexService/PutBucketStandby"
+	IndexService_HoldGarbage_FullMethodName                = "/cellindex.v1.IndexService/HoldGarbage"
 	IndexService_GetBucketStandby_FullMethodName           = "/cellindex.v1.IndexService/GetBucketStandby"
 	IndexService_CreateMultipartUpload_FullMethodName      = "/cellindex.v1.IndexService/CreateMultipartUpload"
 	IndexService_UploadPart_FullMethodName                 = "/cellindex.v1.IndexService/UploadPart"
@@ -119,7 +120,8 @@ type IndexServiceClient interface {
 	GetBucketUsage(ctx context.Context, in *GetBucketUsageRequest, opts ...grpc.CallOption) (*GetBucketUsageResponse, error)
 	// Returns a page of one account's buckets.
 	ListBuckets(ctx context.Context, in *ListBucketsRequest, opts ...grpc.CallOption) (*ListBucketsResponse, error)
-	// Replaces or removes one named document of a bucket, such as its policy. The index does not interpret it.
+	// Replaces or removes one named document of a bucket, such as its policy.
+	// The index does not interpret it.
 	PutBucketConfiguration(ctx context.Context, in *PutBucketConfigurationRequest, opts ...grpc.CallOption) (*PutBucketConfigurationResponse, error)
 	// Returns one named document of a bucket.
 	GetBucketConfiguration(ctx context.Context, in *GetBucketConfigurationRequest, opts ...grpc.CallOption) (*GetBucketConfigurationResponse, error)
@@ -139,10 +141,13 @@ type IndexServiceClient interface {
 	PutObjectRetention(ctx context.Context, in *PutObjectRetentionRequest, opts ...grpc.CallOption) (*PutObjectRetentionResponse, error)
 	// Sets or releases the legal hold of one version. GetObject returns it.
 	PutObjectLegalHold(ctx context.Context, in *PutObjectLegalHoldRequest, opts ...grpc.CallOption) (*PutObjectLegalHoldResponse, error)
-	// Writes a version or delete marker with the caller's IDs, time and parts. Repeating the call changes nothing.
+	// Writes a version or delete marker with the caller's IDs, time and parts.
+	// Repeating the call changes nothing.
 	PutVersion(ctx context.Context, in *PutVersionRequest, opts ...grpc.CallOption) (*PutVersionResponse, error)
 	// Makes a bucket a standby, which has one writer and frees no location, or promotes it.
 	PutBucketStandby(ctx context.Context, in *PutBucketStandbyRequest, opts ...grpc.CallOption) (*PutBucketStandbyResponse, error)
+	// Withholds the garbage of one partition that a standby can still reference.
+	HoldGarbage(ctx context.Context, in *HoldGarbageRequest, opts ...grpc.CallOption) (*HoldGarbageResponse, error)
 	// Reports whether a bucket is a standby, with its settings.
 	GetBucketStandby(ctx context.Context, in *GetBucketStandbyRequest, opts ...grpc.CallOption) (*GetBucketStandbyResponse, error)
 	// Opens an upload, which GetObject and the object listings do not see.
@@ -444,6 +449,16 @@ func (c *indexServiceClient) PutBucketStandby(ctx context.Context, in *PutBucket
 	return out, nil
 }
 
+func (c *indexServiceClient) HoldGarbage(ctx context.Context, in *HoldGarbageRequest, opts ...grpc.CallOption) (*HoldGarbageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HoldGarbageResponse)
+	err := c.cc.Invoke(ctx, IndexService_HoldGarbage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *indexServiceClient) GetBucketStandby(ctx context.Context, in *GetBucketStandbyRequest, opts ...grpc.CallOption) (*GetBucketStandbyResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetBucketStandbyResponse)
@@ -605,7 +620,8 @@ type IndexServiceServer interface {
 	GetBucketUsage(context.Context, *GetBucketUsageRequest) (*GetBucketUsageResponse, error)
 	// Returns a page of one account's buckets.
 	ListBuckets(context.Context, *ListBucketsRequest) (*ListBucketsResponse, error)
-	// Replaces or removes one named document of a bucket, such as its policy. The index does not interpret it.
+	// Replaces or removes one named document of a bucket, such as its policy.
+	// The index does not interpret it.
 	PutBucketConfiguration(context.Context, *PutBucketConfigurationRequest) (*PutBucketConfigurationResponse, error)
 	// Returns one named document of a bucket.
 	GetBucketConfiguration(context.Context, *GetBucketConfigurationRequest) (*GetBucketConfigurationResponse, error)
@@ -625,10 +641,13 @@ type IndexServiceServer interface {
 	PutObjectRetention(context.Context, *PutObjectRetentionRequest) (*PutObjectRetentionResponse, error)
 	// Sets or releases the legal hold of one version. GetObject returns it.
 	PutObjectLegalHold(context.Context, *PutObjectLegalHoldRequest) (*PutObjectLegalHoldResponse, error)
-	// Writes a version or delete marker with the caller's IDs, time and parts. Repeating the call changes nothing.
+	// Writes a version or delete marker with the caller's IDs, time and parts.
+	// Repeating the call changes nothing.
 	PutVersion(context.Context, *PutVersionRequest) (*PutVersionResponse, error)
 	// Makes a bucket a standby, which has one writer and frees no location, or promotes it.
 	PutBucketStandby(context.Context, *PutBucketStandbyRequest) (*PutBucketStandbyResponse, error)
+	// Withholds the garbage of one partition that a standby can still reference.
+	HoldGarbage(context.Context, *HoldGarbageRequest) (*HoldGarbageResponse, error)
 	// Reports whether a bucket is a standby, with its settings.
 	GetBucketStandby(context.Context, *GetBucketStandbyRequest) (*GetBucketStandbyResponse, error)
 	// Opens an upload, which GetObject and the object listings do not see.
@@ -740,6 +759,9 @@ func (UnimplementedIndexServiceServer) PutVersion(context.Context, *PutVersionRe
 }
 func (UnimplementedIndexServiceServer) PutBucketStandby(context.Context, *PutBucketStandbyRequest) (*PutBucketStandbyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PutBucketStandby not implemented")
+}
+func (UnimplementedIndexServiceServer) HoldGarbage(context.Context, *HoldGarbageRequest) (*HoldGarbageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method HoldGarbage not implemented")
 }
 func (UnimplementedIndexServiceServer) GetBucketStandby(context.Context, *GetBucketStandbyRequest) (*GetBucketStandbyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBucketStandby not implemented")
@@ -1278,6 +1300,24 @@ func _IndexService_PutBucketStandby_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _IndexService_HoldGarbage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HoldGarbageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).HoldGarbage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_HoldGarbage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).HoldGarbage(ctx, req.(*HoldGarbageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _IndexService_GetBucketStandby_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetBucketStandbyRequest)
 	if err := dec(in); err != nil {
@@ -1572,6 +1612,10 @@ var IndexService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PutBucketStandby",
 			Handler:    _IndexService_PutBucketStandby_Handler,
+		},
+		{
+			MethodName: "HoldGarbage",
+			Handler:    _IndexService_HoldGarbage_Handler,
 		},
 		{
 			MethodName: "GetBucketStandby",

@@ -371,6 +371,15 @@ func (m *Request_GetBucketStandby) CloneVT() isRequest_Body {
 	return r
 }
 
+func (m *Request_HoldGarbage) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_HoldGarbage)(nil)
+	}
+	r := new(Request_HoldGarbage)
+	r.HoldGarbage = m.HoldGarbage.CloneVT()
+	return r
+}
+
 func (m *Response) CloneVT() *Response {
 	if m == nil {
 		return (*Response)(nil)
@@ -720,6 +729,15 @@ func (m *Response_GetBucketStandby) CloneVT() isResponse_Body {
 	}
 	r := new(Response_GetBucketStandby)
 	r.GetBucketStandby = m.GetBucketStandby.CloneVT()
+	return r
+}
+
+func (m *Response_HoldGarbage) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_HoldGarbage)(nil)
+	}
+	r := new(Response_HoldGarbage)
+	r.HoldGarbage = m.HoldGarbage.CloneVT()
 	return r
 }
 
@@ -1666,6 +1684,31 @@ func (this *Request_GetBucketStandby) EqualVT(thatIface isRequest_Body) bool {
 		}
 		if q == nil {
 			q = &GetBucketStandbyRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_HoldGarbage) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_HoldGarbage)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.HoldGarbage, that.HoldGarbage; p != q {
+		if p == nil {
+			p = &HoldGarbageRequest{}
+		}
+		if q == nil {
+			q = &HoldGarbageRequest{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2625,6 +2668,31 @@ func (this *Response_GetBucketStandby) EqualVT(thatIface isResponse_Body) bool {
 	return true
 }
 
+func (this *Response_HoldGarbage) EqualVT(thatIface isResponse_Body) bool {
+	that, ok := thatIface.(*Response_HoldGarbage)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.HoldGarbage, that.HoldGarbage; p != q {
+		if p == nil {
+			p = &HoldGarbageResponse{}
+		}
+		if q == nil {
+			q = &HoldGarbageResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (m *Request) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3411,6 +3479,27 @@ func (m *Request_GetBucketStandby) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_HoldGarbage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_HoldGarbage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.HoldGarbage != nil {
+		size, err := m.HoldGarbage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -4203,6 +4292,27 @@ func (m *Response_GetBucketStandby) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Response_HoldGarbage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_HoldGarbage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.HoldGarbage != nil {
+		size, err := m.HoldGarbage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4660,6 +4770,18 @@ func (m *Request_GetBucketStandby) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_HoldGarbage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.HoldGarbage != nil {
+		l = m.HoldGarbage.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Response) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5113,6 +5235,18 @@ func (m *Response_GetBucketStandby) SizeVT() (n int) {
 	_ = l
 	if m.GetBucketStandby != nil {
 		l = m.GetBucketStandby.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_HoldGarbage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.HoldGarbage != nil {
+		l = m.HoldGarbage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6661,6 +6795,47 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Request_GetBucketStandby{GetBucketStandby: v}
+			}
+			iNdEx = postIndex
+		case 38:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldGarbage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_HoldGarbage); ok {
+				if err := oneof.HoldGarbage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &HoldGarbageRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_HoldGarbage{HoldGarbage: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -8229,6 +8404,47 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Response_GetBucketStandby{GetBucketStandby: v}
+			}
+			iNdEx = postIndex
+		case 38:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldGarbage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_HoldGarbage); ok {
+				if err := oneof.HoldGarbage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &HoldGarbageResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_HoldGarbage{HoldGarbage: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -38,7 +38,8 @@ type PutVersionRequest struct {
 	// Accepts times before 1973 or after 2100, as a wrong clock of the version's first index has stored them.
 	AllowAnyTime bool `protobuf:"varint,9,opt,name=allow_any_time,json=allowAnyTime,proto3" json:"allow_any_time,omitempty"`
 	// Stores a null version as the oldest of its key, although a stored one has a lower write_id. Only a version that
-	// format version 1 has superseded needs it. Its write_id is its last_modified_ms times 1,000.
+	// format version 1 has superseded needs it. Its write_id is its last_modified_ms times 1,000. Without
+	// it, a standby rejects such a version if it has a newer_version_count and no stored write_id is higher.
 	IsOldest bool `protobuf:"varint,10,opt,name=is_oldest,json=isOldest,proto3" json:"is_oldest,omitempty"`
 	// The BucketStandby.writer_id of the bucket, which is 0 unless it is a standby. With
 	// any other value the call fails with INVALID_BUCKET_STATE.
@@ -169,6 +170,9 @@ type PutVersionResponse struct {
 	LastModifiedMs int64  `protobuf:"varint,3,opt,name=last_modified_ms,json=lastModifiedMs,proto3" json:"last_modified_ms,omitempty"`
 	// The stored version is a later write, so the call has changed nothing.
 	IsSuperseded bool `protobuf:"varint,4,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// The call has ordered a null version above a lower write ID, whereas format version 1 can have left it below.
+	// Only an export of the key shows which holds in its source. It is set only in a standby.
+	IsOrderAssumed bool `protobuf:"varint,5,opt,name=is_order_assumed,json=isOrderAssumed,proto3" json:"is_order_assumed,omitempty"`
 	// As in PutObjectResponse.
 	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -229,6 +233,13 @@ func (x *PutVersionResponse) GetLastModifiedMs() int64 {
 func (x *PutVersionResponse) GetIsSuperseded() bool {
 	if x != nil {
 		return x.IsSuperseded
+	}
+	return false
+}
+
+func (x *PutVersionResponse) GetIsOrderAssumed() bool {
+	if x != nil {
+		return x.IsOrderAssumed
 	}
 	return false
 }
@@ -551,6 +562,172 @@ func (x *GetBucketStandbyResponse) GetRevision() uint64 {
 	return 0
 }
 
+// HoldGarbageRequest needs a bucket with a change feed. A new hold covers all garbage of the partition. It ends
+// if it has not advanced for the feed's retention, if the feed is disabled, and after a cutover to its standby.
+type HoldGarbageRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Account        string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	// Selects the partition.
+	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	// Names the standby, like a BucketStandby.source. A partition keeps the 8 holds that have advanced last.
+	Standby string `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
+	// 0, or the mark of an earlier call with this key. The standby has every change from before that call.
+	ReplicatedMark uint64 `protobuf:"varint,8,opt,name=replicated_mark,json=replicatedMark,proto3" json:"replicated_mark,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HoldGarbageRequest) Reset() {
+	*x = HoldGarbageRequest{}
+	mi := &file_api_cellindex_v1_replication_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldGarbageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldGarbageRequest) ProtoMessage() {}
+
+func (x *HoldGarbageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_replication_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldGarbageRequest.ProtoReflect.Descriptor instead.
+func (*HoldGarbageRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_replication_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HoldGarbageRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *HoldGarbageRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *HoldGarbageRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *HoldGarbageRequest) GetCommitDeadline() int64 {
+	if x != nil {
+		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *HoldGarbageRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *HoldGarbageRequest) GetBucketId() string {
+	if x != nil {
+		return x.BucketId
+	}
+	return ""
+}
+
+func (x *HoldGarbageRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *HoldGarbageRequest) GetStandby() string {
+	if x != nil {
+		return x.Standby
+	}
+	return ""
+}
+
+func (x *HoldGarbageRequest) GetReplicatedMark() uint64 {
+	if x != nil {
+		return x.ReplicatedMark
+	}
+	return 0
+}
+
+type HoldGarbageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mark  uint64                 `protobuf:"varint,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The first key of the next partition, or empty.
+	EndKey        string `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldGarbageResponse) Reset() {
+	*x = HoldGarbageResponse{}
+	mi := &file_api_cellindex_v1_replication_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldGarbageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldGarbageResponse) ProtoMessage() {}
+
+func (x *HoldGarbageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_replication_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldGarbageResponse.ProtoReflect.Descriptor instead.
+func (*HoldGarbageResponse) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_replication_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HoldGarbageResponse) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
+func (x *HoldGarbageResponse) GetEndKey() string {
+	if x != nil {
+		return x.EndKey
+	}
+	return ""
+}
+
 var File_api_cellindex_v1_replication_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_replication_proto_rawDesc = "" +
@@ -571,13 +748,14 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\x0eallow_any_time\x18\t \x01(\bR\fallowAnyTime\x12\x1b\n" +
 	"\tis_oldest\x18\n" +
 	" \x01(\bR\bisOldest\x12*\n" +
-	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"\xd4\x01\n" +
+	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"\xfe\x01\n" +
 	"\x12PutVersionResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12\x19\n" +
 	"\bwrite_id\x18\x02 \x01(\x03R\awriteId\x12(\n" +
 	"\x10last_modified_ms\x18\x03 \x01(\x03R\x0elastModifiedMs\x12#\n" +
-	"\ris_superseded\x18\x04 \x01(\bR\fisSuperseded\x125\n" +
+	"\ris_superseded\x18\x04 \x01(\bR\fisSuperseded\x12(\n" +
+	"\x10is_order_assumed\x18\x05 \x01(\bR\x0eisOrderAssumed\x125\n" +
 	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xa7\x03\n" +
 	"\x17PutBucketStandbyRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
@@ -607,7 +785,22 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\x11has_lost_demotion\x18\x05 \x01(\bR\x0fhasLostDemotion\x12.\n" +
 	"\x13is_role_unconfirmed\x18\x06 \x01(\bR\x11isRoleUnconfirmed\x12\x1f\n" +
 	"\brevision\x18\a \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
-	"\t_revisionB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\t_revision\"\x9f\x02\n" +
+	"\x12HoldGarbageRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
+	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\x12\x18\n" +
+	"\astandby\x18\a \x01(\tR\astandby\x12'\n" +
+	"\x0freplicated_mark\x18\b \x01(\x04R\x0ereplicatedMark\"B\n" +
+	"\x13HoldGarbageResponse\x12\x12\n" +
+	"\x04mark\x18\x01 \x01(\x04R\x04mark\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\tR\x06endKeyB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_replication_proto_rawDescOnce sync.Once
@@ -621,7 +814,7 @@ func file_api_cellindex_v1_replication_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_replication_proto_rawDescData
 }
 
-var file_api_cellindex_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_cellindex_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_cellindex_v1_replication_proto_goTypes = []any{
 	(*PutVersionRequest)(nil),        // 0: cellindex.v1.PutVersionRequest
 	(*PutVersionResponse)(nil),       // 1: cellindex.v1.PutVersionResponse
@@ -629,21 +822,23 @@ var file_api_cellindex_v1_replication_proto_goTypes = []any{
 	(*PutBucketStandbyResponse)(nil), // 3: cellindex.v1.PutBucketStandbyResponse
 	(*GetBucketStandbyRequest)(nil),  // 4: cellindex.v1.GetBucketStandbyRequest
 	(*GetBucketStandbyResponse)(nil), // 5: cellindex.v1.GetBucketStandbyResponse
-	(*ObjectVersion)(nil),            // 6: cellindex.v1.ObjectVersion
-	(*BucketStandby)(nil),            // 7: cellindex.v1.BucketStandby
-	(*BucketConfiguration)(nil),      // 8: cellindex.v1.BucketConfiguration
+	(*HoldGarbageRequest)(nil),       // 6: cellindex.v1.HoldGarbageRequest
+	(*HoldGarbageResponse)(nil),      // 7: cellindex.v1.HoldGarbageResponse
+	(*ObjectVersion)(nil),            // 8: cellindex.v1.ObjectVersion
+	(*BucketStandby)(nil),            // 9: cellindex.v1.BucketStandby
+	(*BucketConfiguration)(nil),      // 10: cellindex.v1.BucketConfiguration
 }
 var file_api_cellindex_v1_replication_proto_depIdxs = []int32{
-	6, // 0: cellindex.v1.PutVersionRequest.version:type_name -> cellindex.v1.ObjectVersion
-	7, // 1: cellindex.v1.PutBucketStandbyRequest.standby:type_name -> cellindex.v1.BucketStandby
-	8, // 2: cellindex.v1.PutBucketStandbyRequest.configuration:type_name -> cellindex.v1.BucketConfiguration
-	7, // 3: cellindex.v1.GetBucketStandbyResponse.standby:type_name -> cellindex.v1.BucketStandby
-	8, // 4: cellindex.v1.GetBucketStandbyResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8,  // 0: cellindex.v1.PutVersionRequest.version:type_name -> cellindex.v1.ObjectVersion
+	9,  // 1: cellindex.v1.PutBucketStandbyRequest.standby:type_name -> cellindex.v1.BucketStandby
+	10, // 2: cellindex.v1.PutBucketStandbyRequest.configuration:type_name -> cellindex.v1.BucketConfiguration
+	9,  // 3: cellindex.v1.GetBucketStandbyResponse.standby:type_name -> cellindex.v1.BucketStandby
+	10, // 4: cellindex.v1.GetBucketStandbyResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_replication_proto_init() }
@@ -661,7 +856,7 @@ func file_api_cellindex_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_replication_proto_rawDesc), len(file_api_cellindex_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1446,9 +1446,11 @@ type CellContents struct {
 	// Every owned partition of a split bucket, also of a deleted one.
 	Partitions []*BucketSize `protobuf:"bytes,32,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// The size of the retained changes of all feeds.
-	ChangeBytes   int64 `protobuf:"varint,50,opt,name=change_bytes,json=changeBytes,proto3" json:"change_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChangeBytes int64 `protobuf:"varint,50,opt,name=change_bytes,json=changeBytes,proto3" json:"change_bytes,omitempty"`
+	// One bucket whose garbage waits for a standby that has long ceased to advance, if there is any.
+	StoppedStandbySource *BucketSize `protobuf:"bytes,51,opt,name=stopped_standby_source,json=stoppedStandbySource,proto3" json:"stopped_standby_source,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CellContents) Reset() {
@@ -1556,6 +1558,13 @@ func (x *CellContents) GetChangeBytes() int64 {
 		return x.ChangeBytes
 	}
 	return 0
+}
+
+func (x *CellContents) GetStoppedStandbySource() *BucketSize {
+	if x != nil {
+		return x.StoppedStandbySource
+	}
+	return nil
 }
 
 type BucketSize struct {
@@ -1787,7 +1796,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
-	"read_cores\x18\x04 \x01(\x01R\treadCores\"\x8b\x04\n" +
+	"read_cores\x18\x04 \x01(\x01R\treadCores\"\xe0\x04\n" +
 	"\fCellContents\x12!\n" +
 	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x03R\vobjectCount\x12!\n" +
@@ -1801,7 +1810,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18  \x03(\v2\x1d.cellindex.peer.v1.BucketSizeR\n" +
 	"partitions\x12!\n" +
-	"\fchange_bytes\x182 \x01(\x03R\vchangeBytes\"\xd7\x01\n" +
+	"\fchange_bytes\x182 \x01(\x03R\vchangeBytes\x12S\n" +
+	"\x16stopped_standby_source\x183 \x01(\v2\x1d.cellindex.peer.v1.BucketSizeR\x14stoppedStandbySource\"\xd7\x01\n" +
 	"\n" +
 	"BucketSize\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +
@@ -1889,11 +1899,12 @@ var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
 	18, // 31: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
 	21, // 32: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
 	18, // 33: cellindex.peer.v1.CellContents.partitions:type_name -> cellindex.peer.v1.BucketSize
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	18, // 34: cellindex.peer.v1.CellContents.stopped_standby_source:type_name -> cellindex.peer.v1.BucketSize
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_cell_proto_init() }

@@ -530,6 +530,7 @@ func (m *CellContents) CloneVT() *CellContents {
 	r.OldestGarbageAge = m.OldestGarbageAge
 	r.UnmigratedBucketCount = m.UnmigratedBucketCount
 	r.ChangeBytes = m.ChangeBytes
+	r.StoppedStandbySource = m.StoppedStandbySource.CloneVT()
 	if rhs := m.LargestBuckets; rhs != nil {
 		tmpContainer := make([]*BucketSize, len(rhs))
 		for k, v := range rhs {
@@ -1453,6 +1454,9 @@ func (this *CellContents) EqualVT(that *CellContents) bool {
 		}
 	}
 	if this.ChangeBytes != that.ChangeBytes {
+		return false
+	}
+	if !this.StoppedStandbySource.EqualVT(that.StoppedStandbySource) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2895,6 +2899,18 @@ func (m *CellContents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoppedStandbySource != nil {
+		size, err := m.StoppedStandbySource.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
 	if m.ChangeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeBytes))
 		i--
@@ -3682,6 +3698,10 @@ func (m *CellContents) SizeVT() (n int) {
 	}
 	if m.ChangeBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeBytes))
+	}
+	if m.StoppedStandbySource != nil {
+		l = m.StoppedStandbySource.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7182,6 +7202,42 @@ func (m *CellContents) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedStandbySource", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.StoppedStandbySource == nil {
+				m.StoppedStandbySource = &BucketSize{}
+			}
+			if err := m.StoppedStandbySource.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

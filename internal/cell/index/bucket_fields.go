@@ -77,6 +77,8 @@ type localFields struct {
 	delivered deliveredRange
 	// FetchGarbage drops the chunks up to lastDisownedChunk, also after a promotion.
 	lastDisownedChunk sequence
+	// standbyHolds is empty before standbyHoldProtocolVersion.
+	standbyHolds standbyHolds
 	// lastMerge keeps apart the key ranges that have been separate partitions.
 	lastMerge mergeRecord
 	rows      rowEncoding

@@ -107,6 +107,7 @@ func TestEveryLocalFieldHasARuleForAMerge(t *testing.T) {
 		"feed":               "feedState.addUpper keeps the floor of each side",
 		"delivered":          perKeyRange,
 		"lastDisownedChunk":  perKeyRange,
+		"standbyHolds":       "the lower sequence of each standby",
 		"lastMerge":          "replaced, with the ranges of both sides",
 		"rows":               migrated,
 		"firstKeyedIDChunk":  migrated,

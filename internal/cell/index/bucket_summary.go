@@ -1,6 +1,8 @@
 package index
 
 import (
+	"time"
+
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
@@ -22,6 +24,14 @@ type BucketSummary struct {
 	NeedsMigration bool
 	// NeedsMaintenance means that the PartitionStatus has NeedsRepair or HasTransfer, if span is owned.
 	NeedsMaintenance bool
+	// heldGarbage is empty unless the bucket exists and has garbage.
+	heldGarbage standbyHolds
+}
+
+// HasGarbageHoldWithin reports whether the partition has garbage, and a standby's hold that has last advanced
+// between the two elapsed times.
+func (s *BucketSummary) HasGarbageHoldWithin(start, end time.Duration) bool {
+	return s.heldGarbage.hasHoldWithin(start, end)
 }
 
 // ScanBuckets calls visit for each bucket record in span, in order. Account and
@@ -37,6 +47,9 @@ func ScanBuckets(view kv.Reader, span routing.Span, visit func(BucketSummary)) e
 			ObjectCount: bucket.usage.current.count, NeedsMigration: !bucket.isMigrated(),
 			Partition: bucket.getPartition(), ChangeBytes: bucket.feed.size,
 			NeedsMaintenance: bucket.transfer != nil || !bucket.hasBounds(span.ClipToBucket(bucket.routingKey)),
+		}
+		if bucket.exists && bucket.usage.garbage.count > 0 {
+			summary.heldGarbage = bucket.standbyHolds
 		}
 		for _, kind := range recordKinds {
 			summary.RecordCount += kind.countRecords(&bucket.usage)

@@ -65,6 +65,8 @@ type garbageFetch struct {
 	bucket    bucketReader
 	owner     bucketID
 	ownerText string
+	// lastReplicatedChunk is that of bucket.
+	lastReplicatedChunk sequence
 }
 
 // FetchGarbage reads the page of a valid request from view, which must be a consistent
@@ -187,14 +189,15 @@ func (f *garbageFetch) isChunkDue(routingKey routing.Key, number sequence, encod
 	}
 	if f.bucket.reader != nil && f.bucket.routingKey == routingKey {
 		// If the bucket withheld its garbage, the scan would have left it.
-		return f.bucket.getChunkTime(number, chunk.spanTime) <= f.dueTime, nil
+		return f.bucket.getChunkTime(number, chunk.spanTime) <= f.dueTime && number <= f.lastReplicatedChunk, nil
 	}
 	partition := f.owned.ClipToBucket(routingKey)
 	err := f.bucket.loadRecord(f.view, partition.Start())
 	if err != nil || f.bucket.checkBounds(partition) != nil || f.bucket.transfer != nil || f.bucket.withholdsGarbage {
 		return false, err
 	}
-	if f.bucket.getChunkTime(number, chunk.spanTime) > f.dueTime {
+	f.lastReplicatedChunk = f.bucket.findLastReplicatedChunk(f.scope)
+	if f.bucket.getChunkTime(number, chunk.spanTime) > f.dueTime || number > f.lastReplicatedChunk {
 		return false, nil
 	}
 	if f.bucket.hasLostDemotion(f.scope.findDemotionCheck(&f.bucket)) {

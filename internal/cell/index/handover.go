@@ -169,8 +169,8 @@ func (b *bucketWriter) checkDemotionHasRevision(request *cellindexv1.PutBucketSt
 // handover of an unfinished cutover does not list.
 func (b *bucketReader) checkMergeKeepsRole(scope Scope) error {
 	if b.exists && b.demotionCount < scope.findDemotionCheck(b).minDemotionCount {
-		return newUnavailable("bucket %q has a handover without a demotion, and a partition that has been recovered: "+
-			"finish its cutover first", b.name)
+		return newInvalidBucketState("bucket %q has a handover without a demotion, and a partition that has been "+
+			"recovered: finish its cutover first", b.name)
 	}
 	return nil
 }

@@ -82,6 +82,7 @@ func (b *bucketWriter) addRecord(upper *bucketReader, scope Scope, sides [2]Merg
 	b.end, b.modified = upper.end, true
 	b.lastDisownedChunk = max(b.lastDisownedChunk, upper.lastDisownedChunk)
 	b.delivered.addRange(upper.delivered)
+	b.standbyHolds = b.standbyHolds.mergeHolds(upper.standbyHolds, b.spanTime)
 	if scope.SupportsProtocol(mergeRecordProtocolVersion) {
 		b.lastMerge = mergeRecord{sequence: b.lastSequence, elapsedTime: b.spanTime, resumeTime: scope.ResumeTime}
 		b.lastMerge.setRanges(ranges)

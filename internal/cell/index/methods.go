@@ -65,6 +65,8 @@ func init() {
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketStandby)
 	defineMutation(checkNamesOnly, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketChangeFeed)
+	defineMutation(checkHoldGarbage, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchBucketOnly, (*bucketWriter).holdGarbage)
 
 	defineSpanMutation(checkAcknowledgeGarbage, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		prefetchChunks, (*Evaluator).acknowledgeGarbage)

@@ -49,6 +49,8 @@ type versionPut struct {
 	latest, stored, next entry
 	// displacedNull is found if next is older than that entry, which therefore leaves nullSlot.
 	displacedNull entry
+	// isOrderAssumed is the field of the response.
+	isOrderAssumed bool
 }
 
 func (b *bucketWriter) putVersion(request *cellindexv1.PutVersionRequest) (_ *cellindexv1.Response, err error) {
@@ -75,7 +77,7 @@ func (b *bucketWriter) putVersion(request *cellindexv1.PutVersionRequest) (_ *ce
 	}
 	return (&cellindexv1.PutVersionResponse{
 		VersionId: id, WriteId: int64(result.writeID()), LastModifiedMs: result.lastModifiedMs,
-		IsSuperseded: isSuperseded,
+		IsSuperseded: isSuperseded, IsOrderAssumed: put.isOrderAssumed,
 	}).Envelope(), nil
 }
 
@@ -190,7 +192,42 @@ func (p *versionPut) assignIdentity(isRepetition bool) (err error) {
 	if err != nil || isRepetition {
 		return err
 	}
+	if p.isStandby() && p.latest.found && next.sequence != nullSlot {
+		if err := p.checkOrderOfNull(); err != nil {
+			return err
+		}
+	}
 	return p.checkWriteIDIsFree()
+}
+
+// checkOrderOfNull sets isOrderAssumed, or rejects a request that can have either order.
+func (p *versionPut) checkOrderOfNull() error {
+	next := &p.next
+	if !next.isNull {
+		if next.isLatest {
+			return nil
+		}
+		null, err := p.findStoredID(p.key, nullVersionID)
+		if p.latest.isNull {
+			null = p.latest
+		}
+		implied := version{lastModifiedMs: null.lastModifiedMs}
+		p.isOrderAssumed = null.found && null.writeID() == implied.writeID() && null.writeID() > next.sequence
+		return err
+	}
+	if !hasImpliedWriteID(p.request.Version) {
+		return nil
+	}
+	isAboveLatest := next.isLatest && !p.isLatestReplaced()
+	// A replicator of protocol version 5 means is_oldest by that.
+	if isAboveLatest && p.request.Version.NewerVersionCount > 0 {
+		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+			"the null version of key %s has a newer_version_count, and the highest write_id: set is_oldest, or clear "+
+				"the count", quoteValue(p.key))
+	}
+	lower, err := p.findNewestEntry(p.key, nullSlot+1, next.sequence)
+	p.isOrderAssumed = isAboveLatest || lower.found
+	return err
 }
 
 // findDisplacedNull sets displacedNull. nullSlot is below every sequence, whatever the write ID of its entry.

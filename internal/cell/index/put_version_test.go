@@ -94,6 +94,18 @@ func TestNullVersionOfFormatVersion1StaysTheOldest(t *testing.T) {
 	oldest.IsOldest = true
 	require.EqualValues(t, 1e15, f.putVersion(oldest).WriteId)
 	require.Equal(t, []string{"newer", "null"}, f.listVersionIDs())
+
+	// A lower write ID would be newer than the null version here, and older for a reader of the feed.
+	for _, writeID := range []int64{5, 9, 1e15} {
+		f.requireRejection(pb.Error_PRECONDITION_FAILED, newVersionPut("late", writeID, "C"))
+	}
+	f.putVersion(newVersionPut("newest", 2e15, "D"))
+	f.requireRejection(pb.Error_PRECONDITION_FAILED, newVersionPut("late", 9, "C"))
+	f.executeRequest(newDemotion())
+	late := newVersionPut("late", 9, "C")
+	late.StandbyWriterId = testWriterID
+	require.True(t, f.putVersion(late).IsOrderAssumed)
+	require.Equal(t, []string{"newest", "late", "newer", "null"}, f.listVersionIDs())
 }
 
 func TestNullVersionIsOrderedByItsWriteIDInAnyOrderOfCalls(t *testing.T) {
@@ -250,4 +262,16 @@ func TestPutVersionNeitherReplacesAProtectedVersionNorWeakensItsLock(t *testing.
 		require.Len(t, stored.Tags, 1)
 		require.Empty(t, f.listGarbageLocations())
 	}
+}
+
+func TestStandbyGuessesNoOrderOfANullVersionWithNewerVersions(t *testing.T) {
+	f := newFixture(t)
+	f.enableVersioning()
+	f.putVersion(newVersionPut("lower", 7, "A"))
+	f.executeRequest(newDemotion())
+	null := newVersionPut("null", 1e15, "B")
+	null.StandbyWriterId, null.Version.NewerVersionCount = testWriterID, 1
+	f.requireRejection(pb.Error_PRECONDITION_FAILED, null)
+	null.Version.NewerVersionCount = 0
+	require.True(t, f.putVersion(null).IsOrderAssumed)
 }

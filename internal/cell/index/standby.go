@@ -92,6 +92,9 @@ func (r *bucketRecord) copyStandby(next *cellindexv1.BucketStandby) {
 	}
 	r.standbyWriterID = next.GetWriterId()
 	r.withholdsGarbage = next.GetEarlierGarbage() == cellindexv1.BucketStandby_WITHHOLD
+	if next != nil && !r.withholdsGarbage { // The new owner has every change, or the garbage is dropped.
+		r.standbyHolds = r.standbyHolds.removeHold(next.Source)
+	}
 }
 
 // setDemotionCount also dates a promotion, which a partition that has missed the demotion does not notice.
@@ -166,7 +169,7 @@ func (r *bucketRecord) checkStandbyWriter(request *cellindexv1.Request) error {
 	case *cellindexv1.PutBucketChangeFeedRequest:
 		writerID = cmp.Or(m.StandbyWriterId, r.standbyWriterID)
 	case *cellindexv1.PutBucketStandbyRequest, *cellindexv1.CreateBucketRequest,
-		*cellindexv1.AbortMultipartUploadRequest:
+		*cellindexv1.AbortMultipartUploadRequest, *cellindexv1.HoldGarbageRequest:
 		return nil
 	case interface{ GetStandbyWriterId() uint64 }:
 		writerID = m.GetStandbyWriterId()

@@ -33,6 +33,7 @@ func (f *fixture) getStandby() *pb.GetBucketStandbyResponse {
 func TestStandbyRefusesEveryMutationWithoutItsWriterID(t *testing.T) {
 	exemptMethods := []string{
 		"PutBucketStandby", "CreateBucket", "DeleteBucket", "AbortMultipartUpload", "PutBucketChangeFeed",
+		"HoldGarbage",
 	}
 	standby := bucketRecord{sharedFields: sharedFields{standbyWriterID: testWriterID}}
 	for _, request := range listEmptyRequests(t) {

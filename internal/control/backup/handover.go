@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -19,6 +20,9 @@ import (
 
 const storedMapPollInterval = 100 * time.Millisecond
 
+var errUpgradeIsUnfinished = cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+	"a node or a cell has a protocol version below %d; finish the upgrade first", peerpb.ProtocolV6)
+
 // RecordHandover serves an authorized and valid call of cellindexv1.BulkServiceServer. A refusal is
 // PRECONDITION_FAILED, and every other error UNAVAILABLE.
 func (s *Service) RecordHandover(ctx context.Context, request *cellindexv1.RecordHandoverRequest) error {
@@ -30,6 +34,9 @@ func (s *Service) RecordHandover(ctx context.Context, request *cellindexv1.Recor
 		return nil
 	}
 	reason := cellindexv1.Error_UNAVAILABLE
+	if grpcstatus.Code(err) == codes.Unimplemented {
+		err = errUpgradeIsUnfinished
+	}
 	if cellindexv1.AsError(err).Reason == cellindexv1.Error_PRECONDITION_FAILED {
 		reason = cellindexv1.Error_PRECONDITION_FAILED
 	}
@@ -38,8 +45,10 @@ func (s *Service) RecordHandover(ctx context.Context, request *cellindexv1.Recor
 }
 
 // checkMayHandOver refuses a region with a node that would ignore the handover, or that does not own its locations.
-func (o Observation) checkMayHandOver(settings *cellindexv1.RetentionSettings) error {
-	if settings.SourceBackupUrl != "" {
+func (o Observation) checkMayHandOver(
+	settings *cellindexv1.RetentionSettings, request *cellindexv1.RecordHandoverRequest,
+) error {
+	if settings.SourceBackupUrl != "" && !request.IsOverwritten {
 		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED, "the region is a restored copy of region "+
 			"%s, which owns the locations until 'cellindex garbage resume'", settings.SourceRegionId)
 	}
@@ -51,8 +60,7 @@ func (o Observation) checkMayHandOver(settings *cellindexv1.RetentionSettings) e
 		isUpgraded = isUpgraded && report.ProtocolVersion >= peerpb.ProtocolV6
 	}
 	if !isUpgraded {
-		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
-			"a node or a cell has a protocol version below %d; finish the upgrade first", peerpb.ProtocolV6)
+		return errUpgradeIsUnfinished
 	}
 	return nil
 }
@@ -65,12 +73,14 @@ func (s *Service) CommitHandover(ctx context.Context, request *cellindexv1.Recor
 		return err
 	}
 	key := s.config.Maps.Current().Hasher().Key(request.Account, request.Bucket)
-	if durable := s.durableHandovers.Load(); index.AddHandover(durable, key, request) == durable {
+	// In a restored copy, an unlisted account can cover a cutover that must be refused.
+	isCopy := peerpb.ReadSettings(s.config.Maps.Current().ControlBackup()).Retention.GetSourceBackupUrl() != ""
+	if durable := s.durableHandovers.Load(); !isCopy && index.AddHandover(durable, key, request) == durable {
 		return nil
 	}
 	o, err := s.commitSettings(ctx, leadership,
 		func(o Observation, previous *cellindexv1.RetentionSettings) (*cellindexv1.RetentionSettings, error) {
-			if err := o.checkMayHandOver(previous); err != nil {
+			if err := o.checkMayHandOver(previous, request); err != nil {
 				return nil, err
 			}
 			handovers := index.AddHandover(previous.Handovers, key, request)

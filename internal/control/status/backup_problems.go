@@ -55,7 +55,20 @@ func findBackupProblems(regionID string, cells []*CellView, reports Reports) (pr
 			addProblem("backup_failing", node, "the region's backup fails: "+failure)
 		}
 	}
-	return append(problems, findGarbageProblems(cells)...)
+	return slices.Concat(problems, findGarbageProblems(cells), findStoppedStandbys(cells))
+}
+
+// findStoppedStandbys names one bucket of each cell.
+func findStoppedStandbys(cells []*CellView) (problems []*cellindexv1.Problem) {
+	for _, cell := range cells {
+		if source := cell.Leader.GetCell().GetContents().GetStoppedStandbySource(); source != nil {
+			problems = append(problems, newProblem(degraded, "standby_stopped", cell.Status.Id, fmt.Sprintf(
+				"the garbage of bucket %q waits for a standby that does not advance. Run its replication again, or "+
+					"disable the bucket's change feed if the standby is gone. If it was promoted, replicate from it "+
+					"with --overwrite", source.Account+"/"+source.Name)))
+		}
+	}
+	return problems
 }
 
 // findGarbageProblems returns at most one problem, because all cells get their release limits from one leader.

@@ -8,187 +8,268 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-func (s *server) GetObject(ctx context.Context, request *cellindexv1.GetObjectRequest) (*cellindexv1.GetObjectResponse, error) {
+func (s *server) GetObject(
+	ctx context.Context, request *cellindexv1.GetObjectRequest,
+) (*cellindexv1.GetObjectResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetGetObject(), err
 }
 
-func (s *server) PutObject(ctx context.Context, request *cellindexv1.PutObjectRequest) (*cellindexv1.PutObjectResponse, error) {
+func (s *server) PutObject(
+	ctx context.Context, request *cellindexv1.PutObjectRequest,
+) (*cellindexv1.PutObjectResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutObject(), err
 }
 
-func (s *server) DeleteObject(ctx context.Context, request *cellindexv1.DeleteObjectRequest) (*cellindexv1.DeleteObjectResponse, error) {
+func (s *server) DeleteObject(
+	ctx context.Context, request *cellindexv1.DeleteObjectRequest,
+) (*cellindexv1.DeleteObjectResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetDeleteObject(), err
 }
 
-func (s *server) ListObjects(ctx context.Context, request *cellindexv1.ListObjectsRequest) (*cellindexv1.ListObjectsResponse, error) {
+func (s *server) ListObjects(
+	ctx context.Context, request *cellindexv1.ListObjectsRequest,
+) (*cellindexv1.ListObjectsResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetListObjects(), err
 }
 
-func (s *server) DeleteObjects(ctx context.Context, request *cellindexv1.DeleteObjectsRequest) (*cellindexv1.DeleteObjectsResponse, error) {
+func (s *server) DeleteObjects(
+	ctx context.Context, request *cellindexv1.DeleteObjectsRequest,
+) (*cellindexv1.DeleteObjectsResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetDeleteObjects(), err
 }
 
-func (s *server) ListObjectVersions(ctx context.Context, request *cellindexv1.ListObjectVersionsRequest) (*cellindexv1.ListObjectVersionsResponse, error) {
+func (s *server) ListObjectVersions(
+	ctx context.Context, request *cellindexv1.ListObjectVersionsRequest,
+) (*cellindexv1.ListObjectVersionsResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetListObjectVersions(), err
 }
 
-func (s *server) PutObjectTagging(ctx context.Context, request *cellindexv1.PutObjectTaggingRequest) (*cellindexv1.PutObjectTaggingResponse, error) {
+func (s *server) PutObjectTagging(
+	ctx context.Context, request *cellindexv1.PutObjectTaggingRequest,
+) (*cellindexv1.PutObjectTaggingResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutObjectTagging(), err
 }
 
-func (s *server) GetObjectTagging(ctx context.Context, request *cellindexv1.GetObjectTaggingRequest) (*cellindexv1.GetObjectTaggingResponse, error) {
+func (s *server) GetObjectTagging(
+	ctx context.Context, request *cellindexv1.GetObjectTaggingRequest,
+) (*cellindexv1.GetObjectTaggingResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetGetObjectTagging(), err
 }
 
-func (s *server) UpdateObjectLocation(ctx context.Context, request *cellindexv1.UpdateObjectLocationRequest) (*cellindexv1.UpdateObjectLocationResponse, error) {
+func (s *server) UpdateObjectLocation(
+	ctx context.Context, request *cellindexv1.UpdateObjectLocationRequest,
+) (*cellindexv1.UpdateObjectLocationResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetUpdateObjectLocation(), err
 }
 
-func (s *server) CreateBucket(ctx context.Context, request *cellindexv1.CreateBucketRequest) (*cellindexv1.CreateBucketResponse, error) {
+func (s *server) CreateBucket(
+	ctx context.Context, request *cellindexv1.CreateBucketRequest,
+) (*cellindexv1.CreateBucketResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetCreateBucket(), err
 }
 
-func (s *server) DeleteBucket(ctx context.Context, request *cellindexv1.DeleteBucketRequest) (*cellindexv1.DeleteBucketResponse, error) {
+func (s *server) DeleteBucket(
+	ctx context.Context, request *cellindexv1.DeleteBucketRequest,
+) (*cellindexv1.DeleteBucketResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetDeleteBucket(), err
 }
 
-func (s *server) GetBucket(ctx context.Context, request *cellindexv1.GetBucketRequest) (*cellindexv1.GetBucketResponse, error) {
+func (s *server) GetBucket(
+	ctx context.Context, request *cellindexv1.GetBucketRequest,
+) (*cellindexv1.GetBucketResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetGetBucket(), err
 }
 
-func (s *server) PutBucketVersioning(ctx context.Context, request *cellindexv1.PutBucketVersioningRequest) (*cellindexv1.PutBucketVersioningResponse, error) {
+func (s *server) PutBucketVersioning(
+	ctx context.Context, request *cellindexv1.PutBucketVersioningRequest,
+) (*cellindexv1.PutBucketVersioningResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutBucketVersioning(), err
 }
 
-func (s *server) GetBucketUsage(ctx context.Context, request *cellindexv1.GetBucketUsageRequest) (*cellindexv1.GetBucketUsageResponse, error) {
+func (s *server) GetBucketUsage(
+	ctx context.Context, request *cellindexv1.GetBucketUsageRequest,
+) (*cellindexv1.GetBucketUsageResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetGetBucketUsage(), err
 }
 
-func (s *server) ListBuckets(ctx context.Context, request *cellindexv1.ListBucketsRequest) (*cellindexv1.ListBucketsResponse, error) {
+func (s *server) ListBuckets(
+	ctx context.Context, request *cellindexv1.ListBucketsRequest,
+) (*cellindexv1.ListBucketsResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetListBuckets(), err
 }
 
-func (s *server) PutBucketConfiguration(ctx context.Context, request *cellindexv1.PutBucketConfigurationRequest) (*cellindexv1.PutBucketConfigurationResponse, error) {
+func (s *server) PutBucketConfiguration(
+	ctx context.Context, request *cellindexv1.PutBucketConfigurationRequest,
+) (*cellindexv1.PutBucketConfigurationResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutBucketConfiguration(), err
 }
 
-func (s *server) GetBucketConfiguration(ctx context.Context, request *cellindexv1.GetBucketConfigurationRequest) (*cellindexv1.GetBucketConfigurationResponse, error) {
+func (s *server) GetBucketConfiguration(
+	ctx context.Context, request *cellindexv1.GetBucketConfigurationRequest,
+) (*cellindexv1.GetBucketConfigurationResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetGetBucketConfiguration(), err
 }
 
-func (s *server) PutFrontEndAttributes(ctx context.Context, request *cellindexv1.PutFrontEndAttributesRequest) (*cellindexv1.PutFrontEndAttributesResponse, error) {
+func (s *server) PutFrontEndAttributes(
+	ctx context.Context, request *cellindexv1.PutFrontEndAttributesRequest,
+) (*cellindexv1.PutFrontEndAttributesResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutFrontEndAttributes(), err
 }
 
-func (s *server) ScanBuckets(ctx context.Context, request *cellindexv1.ScanBucketsRequest) (*cellindexv1.ScanBucketsResponse, error) {
+func (s *server) ScanBuckets(
+	ctx context.Context, request *cellindexv1.ScanBucketsRequest,
+) (*cellindexv1.ScanBucketsResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetScanBuckets(), err
 }
 
-func (s *server) PutBucketChangeFeed(ctx context.Context, request *cellindexv1.PutBucketChangeFeedRequest) (*cellindexv1.PutBucketChangeFeedResponse, error) {
+func (s *server) PutBucketChangeFeed(
+	ctx context.Context, request *cellindexv1.PutBucketChangeFeedRequest,
+) (*cellindexv1.PutBucketChangeFeedResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutBucketChangeFeed(), err
 }
 
-func (s *server) ReadChanges(ctx context.Context, request *cellindexv1.ReadChangesRequest) (*cellindexv1.ReadChangesResponse, error) {
+func (s *server) ReadChanges(
+	ctx context.Context, request *cellindexv1.ReadChangesRequest,
+) (*cellindexv1.ReadChangesResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetReadChanges(), err
 }
 
-func (s *server) PutObjectLockConfiguration(ctx context.Context, request *cellindexv1.PutObjectLockConfigurationRequest) (*cellindexv1.PutObjectLockConfigurationResponse, error) {
+func (s *server) PutObjectLockConfiguration(
+	ctx context.Context, request *cellindexv1.PutObjectLockConfigurationRequest,
+) (*cellindexv1.PutObjectLockConfigurationResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutObjectLockConfiguration(), err
 }
 
-func (s *server) GetObjectLockConfiguration(ctx context.Context, request *cellindexv1.GetObjectLockConfigurationRequest) (*cellindexv1.GetObjectLockConfigurationResponse, error) {
+func (s *server) GetObjectLockConfiguration(
+	ctx context.Context, request *cellindexv1.GetObjectLockConfigurationRequest,
+) (*cellindexv1.GetObjectLockConfigurationResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetGetObjectLockConfiguration(), err
 }
 
-func (s *server) PutObjectRetention(ctx context.Context, request *cellindexv1.PutObjectRetentionRequest) (*cellindexv1.PutObjectRetentionResponse, error) {
+func (s *server) PutObjectRetention(
+	ctx context.Context, request *cellindexv1.PutObjectRetentionRequest,
+) (*cellindexv1.PutObjectRetentionResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutObjectRetention(), err
 }
 
-func (s *server) PutObjectLegalHold(ctx context.Context, request *cellindexv1.PutObjectLegalHoldRequest) (*cellindexv1.PutObjectLegalHoldResponse, error) {
+func (s *server) PutObjectLegalHold(
+	ctx context.Context, request *cellindexv1.PutObjectLegalHoldRequest,
+) (*cellindexv1.PutObjectLegalHoldResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutObjectLegalHold(), err
 }
 
-func (s *server) PutVersion(ctx context.Context, request *cellindexv1.PutVersionRequest) (*cellindexv1.PutVersionResponse, error) {
+func (s *server) PutVersion(
+	ctx context.Context, request *cellindexv1.PutVersionRequest,
+) (*cellindexv1.PutVersionResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutVersion(), err
 }
 
-func (s *server) PutBucketStandby(ctx context.Context, request *cellindexv1.PutBucketStandbyRequest) (*cellindexv1.PutBucketStandbyResponse, error) {
+func (s *server) PutBucketStandby(
+	ctx context.Context, request *cellindexv1.PutBucketStandbyRequest,
+) (*cellindexv1.PutBucketStandbyResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutBucketStandby(), err
 }
 
-func (s *server) GetBucketStandby(ctx context.Context, request *cellindexv1.GetBucketStandbyRequest) (*cellindexv1.GetBucketStandbyResponse, error) {
+func (s *server) HoldGarbage(
+	ctx context.Context, request *cellindexv1.HoldGarbageRequest,
+) (*cellindexv1.HoldGarbageResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetHoldGarbage(), err
+}
+
+func (s *server) GetBucketStandby(
+	ctx context.Context, request *cellindexv1.GetBucketStandbyRequest,
+) (*cellindexv1.GetBucketStandbyResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetGetBucketStandby(), err
 }
 
-func (s *server) CreateMultipartUpload(ctx context.Context, request *cellindexv1.CreateMultipartUploadRequest) (*cellindexv1.CreateMultipartUploadResponse, error) {
+func (s *server) CreateMultipartUpload(
+	ctx context.Context, request *cellindexv1.CreateMultipartUploadRequest,
+) (*cellindexv1.CreateMultipartUploadResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetCreateMultipartUpload(), err
 }
 
-func (s *server) UploadPart(ctx context.Context, request *cellindexv1.UploadPartRequest) (*cellindexv1.UploadPartResponse, error) {
+func (s *server) UploadPart(
+	ctx context.Context, request *cellindexv1.UploadPartRequest,
+) (*cellindexv1.UploadPartResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetUploadPart(), err
 }
 
-func (s *server) CompleteMultipartUpload(ctx context.Context, request *cellindexv1.CompleteMultipartUploadRequest) (*cellindexv1.CompleteMultipartUploadResponse, error) {
+func (s *server) CompleteMultipartUpload(
+	ctx context.Context, request *cellindexv1.CompleteMultipartUploadRequest,
+) (*cellindexv1.CompleteMultipartUploadResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetCompleteMultipartUpload(), err
 }
 
-func (s *server) AbortMultipartUpload(ctx context.Context, request *cellindexv1.AbortMultipartUploadRequest) (*cellindexv1.AbortMultipartUploadResponse, error) {
+func (s *server) AbortMultipartUpload(
+	ctx context.Context, request *cellindexv1.AbortMultipartUploadRequest,
+) (*cellindexv1.AbortMultipartUploadResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetAbortMultipartUpload(), err
 }
 
-func (s *server) ListParts(ctx context.Context, request *cellindexv1.ListPartsRequest) (*cellindexv1.ListPartsResponse, error) {
+func (s *server) ListParts(
+	ctx context.Context, request *cellindexv1.ListPartsRequest,
+) (*cellindexv1.ListPartsResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetListParts(), err
 }
 
-func (s *server) ListMultipartUploads(ctx context.Context, request *cellindexv1.ListMultipartUploadsRequest) (*cellindexv1.ListMultipartUploadsResponse, error) {
+func (s *server) ListMultipartUploads(
+	ctx context.Context, request *cellindexv1.ListMultipartUploadsRequest,
+) (*cellindexv1.ListMultipartUploadsResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetListMultipartUploads(), err
 }
 
-func (s *server) FetchGarbage(ctx context.Context, request *cellindexv1.FetchGarbageRequest) (*cellindexv1.FetchGarbageResponse, error) {
+func (s *server) FetchGarbage(
+	ctx context.Context, request *cellindexv1.FetchGarbageRequest,
+) (*cellindexv1.FetchGarbageResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetFetchGarbage(), err
 }
 
-func (s *server) AcknowledgeGarbage(ctx context.Context, request *cellindexv1.AcknowledgeGarbageRequest) (*cellindexv1.AcknowledgeGarbageResponse, error) {
+func (s *server) AcknowledgeGarbage(
+	ctx context.Context, request *cellindexv1.AcknowledgeGarbageRequest,
+) (*cellindexv1.AcknowledgeGarbageResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetAcknowledgeGarbage(), err
 }
 
-func (s *server) ResolveLocation(ctx context.Context, request *cellindexv1.ResolveLocationRequest) (*cellindexv1.ResolveLocationResponse, error) {
+func (s *server) ResolveLocation(
+	ctx context.Context, request *cellindexv1.ResolveLocationRequest,
+) (*cellindexv1.ResolveLocationResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetResolveLocation(), err
 }

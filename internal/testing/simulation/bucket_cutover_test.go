@@ -102,6 +102,20 @@ func TestVersionBelowANullVersionFromBeforeVersioningIsOlderInBothRegions(t *tes
 	})
 }
 
+func TestFeedCopiesAVersionBelowANullVersionFromBeforeVersioning(t *testing.T) {
+	runWithTwoRegions(t, func(_ *testing.T, p regionPair) {
+		p.putLocation("unversioned in both", "A")
+		p.catchUp()
+		p.putLocation("copied after versioning", "B")
+		p.callSource(&pb.PutBucketVersioningRequest{Enabled: true})
+		p.catchUp()
+		for _, key := range []string{"unversioned in both", "copied after versioning"} {
+			p.callSource(&pb.PutVersionRequest{Version: &pb.ObjectVersion{Key: key, VersionId: "late", WriteId: 7}})
+		}
+		p.catchUp()
+	})
+}
+
 func TestReturnedOwnerDoesNotResolveWhatTheOtherRegionHasReleased(t *testing.T) {
 	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
 		newLabel := func(location string) *pb.ResolveLocationRequest {

@@ -3,15 +3,20 @@ package simulation
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
-func TestSourceFreesNoLocationOfALaggingStandby(t *testing.T) {
+func TestSourceFreesNoLocationOfAStandbyThatLagsBeyondTheFeed(t *testing.T) {
 	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		require.NoError(t, p.source.updateRetention(&pb.UpdateRetentionRequest{
+			ChangeFeed: &pb.ChangeFeedSettings{Retention: durationpb.New(time.Minute)}, Confirmed: true,
+		}))
 		p.putLocation("k", "replicated")
 		p.catchUp()
 		p.putLocation("k", "lost in the lag")
@@ -19,6 +24,7 @@ func TestSourceFreesNoLocationOfALaggingStandby(t *testing.T) {
 		backward.promoteSource()
 		promoted := backward.callSource(&pb.GetObjectRequest{Key: "k"}).GetGetObject().Object
 		require.Equal(t, "replicated", string(promoted.Location))
+		time.Sleep(time.Minute)
 		knownissue.ExpectFailure(t, "promoted-lagging-standby", slices.Contains(p.collectSourceGarbage(), "replicated"))
 	})
 }

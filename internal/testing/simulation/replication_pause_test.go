@@ -225,7 +225,7 @@ func TestThirdRegionKeepsItsCopyOfADeletedStandby(t *testing.T) {
 			p.callSource(&pb.CreateBucketRequest{})
 			p.putLocation("k", "A")
 			third.catchUp()
-			expected, endTime := p.exportLines(p.Source), time.Now().Add(time.Minute)
+			expected, endTime := p.exportLines(p.Source), time.Now().Add(15*time.Second)
 			follower := startPaused(t, pauseAfterCalls(10), func(ctx context.Context) error {
 				ctx, cancel := context.WithDeadline(ctx, endTime)
 				defer cancel()

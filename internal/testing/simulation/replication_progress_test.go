@@ -144,3 +144,24 @@ func TestOppositeCopiesShareTheExportsOfAnAccount(t *testing.T) {
 		copies.Wait()
 	})
 }
+
+func TestFeedKeepsANullVersionOfFormatVersion1TheOldest(t *testing.T) {
+	runWithTwoRegions(t, func(_ *testing.T, p regionPair) {
+		p.callSource(&pb.PutBucketVersioningRequest{Enabled: true})
+		putVersion := func(key, id string, writeID int64) {
+			p.callSource(&pb.PutVersionRequest{
+				Version:  &pb.ObjectVersion{Key: key, VersionId: id, WriteId: writeID, LastModifiedMs: 9e11},
+				IsOldest: id == "null", AllowMissingLocations: true,
+			})
+		}
+		putVersion("copied before", "newer", 7)
+		putVersion("between", "newer", 7)
+		putVersion("between", "newest", 1e15)
+		p.catchUp()
+		putVersion("in one batch", "newer", 7)
+		for _, key := range []string{"copied before", "between", "in one batch"} {
+			putVersion(key, "null", 9e14)
+		}
+		p.catchUp()
+	})
+}

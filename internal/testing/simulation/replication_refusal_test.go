@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -25,7 +26,10 @@ func (p regionPair) requireRefusal(mode replication.Mode, message string) {
 
 func TestRecreatedPartitionDoesNotEmptyTheStandby(t *testing.T) {
 	runWithPartition(t, laterKey, func(t *testing.T, p *partitionRoleProbe) {
-		expected, stop := p.pair.exportLines(p.pair.Destination), p.pair.follow()
+		overwriting := p.pair
+		overwriting.Overwrite = true // It covers no later loss.
+		expected, stop := p.pair.exportLines(p.pair.Destination), overwriting.follow()
+		time.Sleep(time.Second)
 		p.pauseAutomation()
 		p.destroyAndRestart(p.WaitForVoters(p.source))
 		p.recreateCell(p.source)
@@ -154,7 +158,7 @@ func TestMergeAfterAnAbandonedHandoverStopsNoWrite(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.NoError(t, splitBucket{p.injector}.startOperation(pb.Operation_MERGE_BUCKET, "m"))
-		time.Sleep(time.Minute)
+		p.waitForOperations()
 		p.requireWritable()
 	})
 }
@@ -199,5 +203,29 @@ func TestCutoverIsRepeatedToAStandbyThatWasRecoveredBeforeIt(t *testing.T) {
 		backward.catchUp()
 		backward.interruptCutoverAfterDemotion()
 		require.NoError(t, backward.run(t.Context(), replication.CutOver))
+	})
+}
+
+func TestRestoredSourceIsDemotedWhileItsGarbageIsPaused(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, p *cutoverProbe) {
+		p.setWindow(time.Hour)
+		backward := p.pair.reverse()
+		backward.Destination, backward.Overwrite = p.startDrill().NewClient(ClientHosts[0]), true
+		backward.promoteSource()
+		backward.catchUp()
+		require.True(t, backward.reverse().isSourceStandby())
+	})
+}
+
+func TestCheckpointOfProtocolV5ContinuesInTheHistoryOfItsCursor(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, p *cutoverProbe) {
+		p.loseWrites(func() {})
+		p.pair.catchUp()
+		backward := p.pair.reverse()
+		standby := backward.getSourceStandby()
+		standby.Checkpoint = bytes.Replace(standby.Checkpoint, []byte("sourceHistoryIds"), []byte("unknown"), 1)
+		backward.callSource(&pb.PutBucketStandbyRequest{IfWriterId: standby.WriterId, Standby: standby})
+		p.pair.callSource(&pb.DeleteObjectRequest{Key: key})
+		p.pair.catchUp()
 	})
 }

@@ -126,8 +126,8 @@ ReplicatorRefusesAWrongTime:
 
 RestoredCopyHandsOver:
   package: internal/control/backup
-  original: 'if settings.SourceBackupUrl != "" { return cellindexv1.Errorf('
-  replacement: 'if false { return cellindexv1.Errorf('
+  original: '&& !request.IsOverwritten {'
+  replacement: '&& false {'
   test_package: internal/testing/simulation
   tests: TestRestoredCopyHandsOverOnlyWhatItOwns
 
@@ -162,3 +162,23 @@ EarlierReplicatorDemotesWithoutAHandover:
   original: 'b.checkDemotionHasRevision(request)'
   replacement: 'nil'
   tests: TestReplicatorWithoutRevisionsDemotesOnlyAnEmptyBucket
+
+SourceIgnoresALaggingStandby:
+  package: internal/cell/index
+  original: 'last = min(last, hold.sequence)'
+  replacement: '_ = hold'
+  test_package: internal/testing/simulation
+  tests: TestSourceFreesNoLocationOfALaggingStandby
+
+MarkCrossesAMerge:
+  package: internal/cell/index
+  original: 'max(holds[index].sequence, b.lastMerge.sequence)'
+  replacement: 'holds[index].sequence'
+  tests: TestMarkOfOnePartitionReleasesNothingOfAnotherAfterTheirMerge
+
+FeedMisordersAnOldNullVersion:
+  package: client/replication
+  original: '&& applied.isChange {'
+  replacement: '&& false {'
+  test_package: internal/testing/simulation
+  tests: TestFeedKeepsANullVersionOfFormatVersion1TheOldest

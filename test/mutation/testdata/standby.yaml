@@ -125,8 +125,8 @@ CopyIgnoresTheChangesOfPassedKeys:
 
 RestoredVersionStaysSuperseded:
   package: client/replication
-  original: '|| applied.wasNewest {'
-  replacement: '|| true {'
+  original: '&& !applied.wasNewest {'
+  replacement: '&& false {'
   test_package: internal/testing/simulation
   tests: TestStandbyFollowsARestoreAndARecoveryOfTheSource
 
