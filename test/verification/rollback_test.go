@@ -20,7 +20,7 @@ func TestPreviousReleaseRefusesANodeWhoseCellHasLeftItsProtocol(t *testing.T) {
 	binary, node := getPreviousBinary(t), devtest.Start(t, devcluster.Config{}).Nodes[0]
 	require.Eventually(t, func() bool {
 		identity, _ := os.ReadFile(filepath.Join(node.DataDirectory, "identity.0"))
-		return bytes.Contains(identity, []byte(`"format_version":4`))
+		return bytes.Contains(identity, []byte(`"format_version":5`))
 	}, devtest.Timeout, 100*time.Millisecond)
 	node.Stop()
 

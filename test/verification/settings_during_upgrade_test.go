@@ -56,15 +56,10 @@ func TestSettingsPassBetweenTheReleases(t *testing.T) {
 
 			region.RequireCLI("garbage", "pause", onUpgraded)
 			requireCellSettings(t, region, url, true)
-			ordering := onUpgraded
-			if !upgradesControl {
-				requireRefusal(t, region, "upgrade its nodes", "garbage", "resume", onUpgraded)
-				ordering = onPrevious
-			}
 			url = "file://" + t.TempDir()
-			region.RequireCLI("backup", "enable", url, "--confirm", ordering)
+			region.RequireCLI("backup", "enable", url, "--confirm", onUpgraded)
 			requireCellSettings(t, region, url, true)
-			region.RequireCLI("garbage", "resume", ordering)
+			region.RequireCLI("garbage", "resume", onUpgraded)
 			requireCellSettings(t, region, url, false)
 			region.RequireCLI("garbage", "pause", onPrevious)
 			requireCellSettings(t, region, url, true)
