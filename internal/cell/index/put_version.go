@@ -34,8 +34,10 @@ func estimatePutVersionCost(request *cellindexv1.PutVersionRequest) int {
 	return 1 + len(request.Version.Parts)/listedEntriesPerLookup
 }
 
+// prefetchPutVersion reads only as many parts as the request is charged for. updateInPlace compares no others.
 func prefetchPutVersion(bucket bucketReader, request *cellindexv1.PutVersionRequest) {
-	if stored, err := bucket.findEntry(request.Version.Key, GetVersionID(request.Version)); err == nil {
+	stored, err := bucket.findEntry(request.Version.Key, GetVersionID(request.Version))
+	if err == nil && stored.partCount == int64(len(request.Version.Parts)) {
 		_, _ = bucket.readPartRows(request.Version.Key, &stored.version)
 	}
 }
