@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
@@ -18,6 +19,8 @@ const (
 	maxRestoreStepChangeCount = 256
 	maxRestoreStepSize        = 128 << 10
 	maxPendingRestoreSteps    = 8
+	// partitionOutageTimeout is how long a restore waits for a partition before its first step.
+	partitionOutageTimeout = 3 * exchangeTimeout
 )
 
 // BucketRestorer returns buckets to earlier states during one term.
@@ -81,29 +84,58 @@ func (r BucketRestorer) ConfirmState(ctx context.Context, order index.RestoreOrd
 	if status, err := r.partitions.readStatus(order.GetStart()); err != nil || !status.NeedsExchange {
 		return err
 	}
-	return r.publishRestore(ctx, order)
+	return r.reachPartitions(ctx, order, r.publishRestore)
 }
 
 // ReserveRestore returns once every partition withholds its garbage and keeps its bounds for order.
+// It reserves none while one is down.
 func (r BucketRestorer) ReserveRestore(ctx context.Context, order index.RestoreOrder) error {
-	return r.commitPhase(ctx, order, func(transaction kv.Transaction, e *entry, scope index.Scope) error {
+	err := r.reachPartitions(ctx, order, func(ctx context.Context, order index.RestoreOrder) error {
+		_, err := r.partitions.describePartitions(ctx, order.Key)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	proposal := r.proposeWrite(order.GetStart(), func(transaction kv.Transaction, e *entry, scope index.Scope) error {
 		return e.evaluator.ReserveRestore(transaction, scope, order)
 	})
+	if err := waitForRestoreStep(ctx, proposal); err != nil {
+		return err
+	}
+	return r.reachPartitions(ctx, order, r.publishRestore)
 }
 
 // EndReservation has no effect on a restore that has had its first step.
 func (r BucketRestorer) EndReservation(ctx context.Context, order index.RestoreOrder) error {
-	return r.commitPhase(ctx, order, func(transaction kv.Transaction, e *entry, scope index.Scope) error {
+	proposal := r.proposeWrite(order.GetStart(), func(transaction kv.Transaction, e *entry, scope index.Scope) error {
 		return e.evaluator.EndReservation(transaction, scope, order)
 	})
-}
-
-// commitPhase commits command in the first partition, and publishes the resulting state.
-func (r BucketRestorer) commitPhase(ctx context.Context, order index.RestoreOrder, command partitionCommand) error {
-	if err := waitForRestoreStep(ctx, r.proposeWrite(order.GetStart(), command)); err != nil {
+	if err := waitForRestoreStep(ctx, proposal); err != nil {
 		return err
 	}
-	return r.publishRestore(ctx, order)
+	if status, _ := r.partitions.readStatus(order.GetStart()); status.NeedsExchange {
+		_ = r.publishRestore(ctx, order) // The maintenance repeats it.
+	}
+	return nil
+}
+
+// reachPartitions repeats exchange until partitionOutageTimeout. It then returns an error that no caller retries.
+func (r BucketRestorer) reachPartitions(
+	ctx context.Context, order index.RestoreOrder, exchange func(context.Context, index.RestoreOrder) error,
+) error {
+	for startTime := time.Now(); ; {
+		err := exchange(ctx, order)
+		if err == nil {
+			return nil
+		}
+		if state, _ := r.partitions.getOwnership(); state.FindOwned(order.GetStart()) == nil {
+			return r.cell.newRedirect(state, order.GetStart()).Error
+		}
+		if time.Since(startTime) >= partitionOutageTimeout || !concurrent.Sleep(ctx, exchangeRetryInterval) {
+			return errors.New("reach all partitions of the bucket: " + err.Error())
+		}
+	}
 }
 
 // PlanRestore counts the changes of StartRestore.

@@ -24,6 +24,11 @@ minutes, it reads the same state from the backup, as an unsplit bucket does. The
 A wrong guess: the directing node first tried to end the reservation after every failure. That delayed its shutdown by up to
 15 s also for an unsplit bucket, which three simulations showed. It now does so only for a split one.
 
+A regression, found by an independent tester of this change as `failed-restore-hides-settings`: with a later partition down, the
+command retried the reservation's publication for many minutes, and the unpublished revision made the bucket's settings
+unreadable until that cell returned. The first partition now reaches all others before it reserves, and fails after 15 s. A cell
+can also fail during the checks, so no call waits for a revision that changes only the phase of a restore.
+
 **Cost.** One more publication per restore. A baseline keeps the store's files for up to 30 minutes. If the directing node
 fails during the checks, the reservation stays, and `status` prints the command that ends it. The phases need protocol
 version 6 in the partition's cell; before that, it behaves as in version 5.

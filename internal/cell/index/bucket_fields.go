@@ -89,6 +89,8 @@ type localFields struct {
 	classCursor string
 	// isUnpublished means that this is the first partition, and that others may lack stateRevision.
 	isUnpublished bool
+	// restoreOnlyRevision equals stateRevision if all that is unpublished is the phase of a restore.
+	restoreOnlyRevision sequence
 	// lacksState means that a repair has created the record, which has no peerpb.BucketState yet.
 	// Until it gets one, versioning and hasObjectLock are what its rows need.
 	lacksState bool

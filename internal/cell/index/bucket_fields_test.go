@@ -103,19 +103,20 @@ func TestEveryLocalFieldHasARuleForAMerge(t *testing.T) {
 	const migrated = "a split requires the end of the migration"
 	const settled = "checkIsMergeable or the revisions exclude it"
 	rules := map[string]string{
-		"end":                "that of the upper side",
-		"feed":               "feedState.addUpper keeps the floor of each side",
-		"delivered":          perKeyRange,
-		"lastDisownedChunk":  perKeyRange,
-		"standbyHolds":       "the lower sequence of each standby",
-		"lastMerge":          "replaced, with the ranges of both sides",
-		"rows":               migrated,
-		"firstKeyedIDChunk":  migrated,
-		"classCursor":        migrated,
-		"isUnpublished":      settled,
-		"lacksState":         settled,
-		"transfer":           settled,
-		"confirmedHistoryID": "two different histories give a new one, which is unconfirmed",
+		"end":                 "that of the upper side",
+		"feed":                "feedState.addUpper keeps the floor of each side",
+		"delivered":           perKeyRange,
+		"lastDisownedChunk":   perKeyRange,
+		"standbyHolds":        "the lower sequence of each standby",
+		"lastMerge":           "replaced, with the ranges of both sides",
+		"rows":                migrated,
+		"firstKeyedIDChunk":   migrated,
+		"classCursor":         migrated,
+		"isUnpublished":       settled,
+		"restoreOnlyRevision": settled,
+		"lacksState":          settled,
+		"transfer":            settled,
+		"confirmedHistoryID":  "two different histories give a new one, which is unconfirmed",
 	}
 	fields := listFields(&localFields{})
 	for name := range fields {

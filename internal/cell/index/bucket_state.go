@@ -34,6 +34,15 @@ func (b *bucketWriter) recordStateChange() {
 	}
 }
 
+// hasUnpublishedSettings is false if other partitions can lack only the phase of a restore.
+func (r *bucketRecord) hasUnpublishedSettings() bool {
+	return r.isUnpublished && !r.isRestoreOnlyRevision()
+}
+
+func (r *bucketRecord) isRestoreOnlyRevision() bool {
+	return r.restoreOnlyRevision != 0 && r.restoreOnlyRevision == r.stateRevision
+}
+
 // isUnconfirmed reports whether a recovery can have made the partition lose an acknowledged state.
 func (b *bucketReader) isUnconfirmed(historyID uint64) bool {
 	return b.isPartial() && (b.lacksState || b.confirmedHistoryID != historyID)
@@ -64,7 +73,7 @@ func (r *bucketRecord) newClosedError() error {
 // checkIsPublished refuses a read of settings that another partition may not enforce. A caller would take them as
 // proof that a change with an unknown outcome is in effect.
 func (b *bucketReader) checkIsPublished(historyID uint64) error {
-	if !b.isUnpublished && !b.isUnconfirmed(historyID) {
+	if !b.hasUnpublishedSettings() && !b.isUnconfirmed(historyID) {
 		return nil
 	}
 	return newUnavailable("the settings of bucket %q have not yet reached all its partitions", b.name)
@@ -81,7 +90,7 @@ func (b *bucketReader) checkAcceptsRequest(historyID uint64, request *cellindexv
 // NeedsPublication reports whether the result of a mutation of the whole bucket must wait for FinishPublication.
 func (e *Evaluator) NeedsPublication(transaction kv.Transaction, scope Scope) (bool, error) {
 	bucket, err := e.loadRecord(transaction, scope.Key.Start())
-	return err == nil && bucket.isUnpublished, err
+	return err == nil && bucket.hasUnpublishedSettings(), err
 }
 
 // loadForExchange also accepts a record that lacks its state.

@@ -20,12 +20,14 @@ const (
 	closedFlag
 	lacksStateFlag
 	lostAllRowsFlag
+	restoreOnlyFlag
 )
 
 // encodePartitionFields appends the fields that are stored once the bucket has begun its first split.
 func (r *bucketRecord) encodePartitionFields(buffer []byte) []byte {
 	buffer = append(buffer, selectFlag(r.isUnpublished, unpublishedFlag)|selectFlag(r.isClosed, closedFlag)|
-		selectFlag(r.lacksState, lacksStateFlag)|selectFlag(r.hasLostAllRows, lostAllRowsFlag))
+		selectFlag(r.lacksState, lacksStateFlag)|selectFlag(r.hasLostAllRows, lostAllRowsFlag)|
+		selectFlag(r.isUnpublished && r.isRestoreOnlyRevision(), restoreOnlyFlag))
 	buffer = appendInteger(appendInteger(appendField(buffer, r.end), r.stateRevision), r.confirmedHistoryID)
 	if r.transfer == nil {
 		return buffer
@@ -38,6 +40,9 @@ func (r *bucketRecord) readPartitionFields(d *decoder) {
 	r.hasBeenSplit, r.isUnpublished, r.isClosed = true, flags&unpublishedFlag != 0, flags&closedFlag != 0
 	r.lacksState, r.hasLostAllRows = flags&lacksStateFlag != 0, flags&lostAllRowsFlag != 0
 	r.end, r.stateRevision, r.confirmedHistoryID = d.readString(), d.readSequence(), d.readUnsigned()
+	if flags&restoreOnlyFlag != 0 {
+		r.restoreOnlyRevision = r.stateRevision
+	}
 	if d.hasMore() {
 		r.transfer = d.readGarbageTransfer()
 	}

@@ -74,7 +74,7 @@ func (e *Evaluator) ReserveRestore(transaction kv.Transaction, scope Scope, orde
 	}
 	bucket.setScope(scope)
 	bucket.reservedRestore = restoreReference{id: order.ID, targetTimeNs: order.TargetTime.UnixNano()}
-	bucket.recordStateChange()
+	bucket.recordRestoreChange()
 	return nil
 }
 
@@ -88,8 +88,8 @@ func (e *Evaluator) EndReservation(transaction kv.Transaction, scope Scope, orde
 		return err
 	}
 	bucket.setScope(scope)
-	bucket.reservedRestore, bucket.modified = restoreReference{}, true
-	bucket.recordStateChange()
+	bucket.reservedRestore = restoreReference{}
+	bucket.recordRestoreChange()
 	return nil
 }
 
@@ -115,8 +115,16 @@ func (b *bucketWriter) recordRestorePhase(order RestoreOrder, isFinished bool) {
 		revision := max(b.stateRevision, unsplitRevision)
 		b.finishedRestore = restoreReference{order.ID, order.TargetTime.UnixNano(), revision}
 	}
+	b.recordRestoreChange()
+}
+
+// recordRestoreChange is recordStateChange for a phase of a restore, for whose publication no call waits.
+func (b *bucketWriter) recordRestoreChange() {
+	isRestoreOnly := !b.hasUnpublishedSettings() && b.protocolVersion >= restoreStateProtocolVersion
 	b.modified = true
-	b.recordStateChange()
+	if b.recordStateChange(); isRestoreOnly {
+		b.restoreOnlyRevision = b.stateRevision
+	}
 }
 
 // describeRestore adds the restores to state.

@@ -284,3 +284,20 @@ func TestKnownIssuePartitionFromBeforeItsSplitReopensNoRestore(t *testing.T) {
 	require.Equal(t, "new-z", string(f.getObject("z", "").Location))
 	knownissue.ExpectFailure(t, "forgotten-split-hides-restore", f.findUnfinishedRestore() == nil)
 }
+
+func TestUnpublishedPhaseOfARestoreHidesNoSettings(t *testing.T) {
+	f, earlier := newOverwrittenBucket(t)
+	order := f.newSplitRestore(earlier).order
+	cell, scope := f.findPartition("")
+	require.NoError(t, cell.evaluator.ReserveRestore(cell.store, scope, order))
+	f.executeRequest(&pb.GetBucketRequest{})
+	require.NoError(t, cell.evaluator.EndReservation(cell.store, scope, order))
+	f.executeRequest(&pb.GetBucketRequest{})
+	require.True(t, f.readStatus("").NeedsExchange)
+
+	_, err := f.callPartition(addressRequest(&pb.PutBucketVersioningRequest{Enabled: true}))
+	require.NoError(t, err)
+	f.requireUnavailable(&pb.GetBucketRequest{})
+	require.NoError(t, cell.evaluator.ReserveRestore(cell.store, scope, f.newSplitRestore(earlier).order))
+	f.requireUnavailable(&pb.GetBucketRequest{})
+}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -131,5 +132,21 @@ func TestMergeWithARecoveredPartitionKeepsTheLaterTimesRestorable(t *testing.T) 
 		p.operator.runOperation(cellindexv1.Operation_MERGE_BUCKET, "m")
 		require.NoError(t, p.restoreBucket(target))
 		p.requireBothKeys("recovered")
+	})
+}
+
+func TestRestoreWhileAPartitionIsDownFailsSoonAndHidesNoSettings(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p, target := startSplitProbe(region, time.Hour)
+		PowerOff(region.WaitForVoters(p.operator.listPartitions()[1].Cell)...)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err := p.connectToBackups().RestoreBucket(ctx, p.newRestoreRequest(target))
+		require.ErrorContains(t, err, `the partition with key "m" did not answer`)
+		_, err = p.writer.client.GetBucket(t.Context(),
+			&cellindexv1.GetBucketRequest{Account: bulkName, Bucket: bulkName})
+		require.NoError(t, err)
+		require.Empty(t, p.listBlobs("restores", "*"))
 	})
 }

@@ -272,7 +272,7 @@ PublicationTrustsTheRoutingMap:
 
 UnpublishedSettingsAreRead:
   package: internal/cell/index
-  original: 'if !b.isUnpublished && !b.isUnconfirmed(historyID) {'
+  original: 'if !b.hasUnpublishedSettings() && !b.isUnconfirmed(historyID) {'
   replacement: 'if !b.isUnconfirmed(historyID) {'
   tests: TestSettingsAreReadOnlyOnceEveryPartitionHasThem
 
