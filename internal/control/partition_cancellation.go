@@ -35,9 +35,6 @@ func (p *partitioner) stopEntries(ctx context.Context, operation *cellindexv1.Op
 	}
 	for _, id := range slices.Compact(owners) {
 		owner := p.findCell(id)
-		if !owner.Status.Serving {
-			continue // A task ends with the term of its leader.
-		}
 		request := &peerpb.StopBoundaryChangeRequest{Cell: uint32(id), RoutingKey: key[:], Boundaries: boundaries}
 		stop := func(
 			ctx context.Context, owner peerpb.TransferServiceClient,
@@ -48,7 +45,8 @@ func (p *partitioner) stopEntries(ctx context.Context, operation *cellindexv1.Op
 		if err == nil {
 			_, err = callDataCell(ctx, p.region, id, stop)
 		}
-		if err != nil {
+		// A cell can only seem to be down, during a transfer. If it is, its task has ended with the leader's term.
+		if err != nil && owner.Status.Serving {
 			return newRefusal(fmt.Sprintf("%s has not confirmed that its step of %s has stopped (%s): "+
 				"repeat the command once the cell serves and runs this release",
 				id, operation.Id, grpcstatus.Convert(err).Message()), nil)

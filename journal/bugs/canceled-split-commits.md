@@ -13,6 +13,6 @@ the task, waits for a log entry behind it, and records the steps that have commi
 **Option.** Remembering canceled operations in the cell's leader would not survive an election.
 
 **Cost.** The command is refused while the cell serves but does not confirm, as under a leader of protocol version 5. A cell that does
-not serve is not asked, so an entry that it had already appended can still commit when it returns.
+not serve need not answer, so an entry that it had already appended can still commit when it returns.
 
 **Test.** `TestCanceledSplitCommitsNoFurtherStep`.

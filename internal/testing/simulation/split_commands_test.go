@@ -27,10 +27,13 @@ func TestCanceledSplitCommitsNoFurtherStep(t *testing.T) {
 		for index := range 8 {
 			initialCount, id := len(b.listPartitions()), fmt.Sprint("split-", index)
 			admin := b.connectToAdmin()
-			_, err := admin.StartOperation(t.Context(), &cellindexv1.StartOperationRequest{
-				Id: id, Kind: cellindexv1.Operation_SPLIT_BUCKET, Account: bulkName, Bucket: bulkName, Boundary: id,
+			// The command is refused during a leadership transfer.
+			region.WaitUntil("the split is accepted", func(*cellindexv1.RegionStatus) bool {
+				_, err := admin.StartOperation(t.Context(), &cellindexv1.StartOperationRequest{
+					Id: id, Kind: cellindexv1.Operation_SPLIT_BUCKET, Account: bulkName, Bucket: bulkName, Boundary: id,
+				})
+				return err == nil
 			})
-			require.NoError(t, err)
 			time.Sleep(time.Duration(index) * 100 * time.Millisecond)
 			canceled, err := admin.CancelOperation(t.Context(), &cellindexv1.CancelOperationRequest{Id: id})
 			require.NoError(t, err)
