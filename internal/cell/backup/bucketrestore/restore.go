@@ -20,6 +20,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/locationcheck"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -119,16 +120,26 @@ func (s *Service) RestoreBucket(
 	if request.DryRun {
 		defer context.AfterFunc(ctx, cancel)()
 	}
-	switch plan, err := attempt.run(attemptContext); {
-	case err != nil && t.Context.Err() != nil:
+	plan, err := attempt.run(attemptContext)
+	if err != nil && t.Context.Err() != nil {
 		return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "the node no longer leads %v", t.Cell)
+	}
+	return plan, convertAttemptError(err)
+}
+
+// convertAttemptError tells the directing node whether to retry. The replica can report the end of its leadership
+// before the context of the term does.
+func convertAttemptError(err error) error {
+	switch _, isNotLeader := errors.AsType[*replica.NotLeaderError](err); {
+	case isNotLeader, errors.Is(err, replica.ErrOutcomeUnknown):
+		return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, err.Error())
 	case errors.Is(err, backup.ErrNotRestorable), errors.Is(err, upload.ErrDiverged):
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
+		return status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, context.DeadlineExceeded):
 		// The caller must not take a timeout of the store for one of this node.
-		return nil, status.Error(codes.Unknown, err.Error())
+		return status.Error(codes.Unknown, err.Error())
 	default:
-		return plan, err
+		return err
 	}
 }
 
