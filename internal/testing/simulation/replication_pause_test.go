@@ -136,6 +136,7 @@ func TestOppositeOverwritesLeaveAnOwnerWithItsWrites(t *testing.T) {
 		backward := p.reverse()
 		backward.callSource(&pb.CreateBucketRequest{})
 		backward.putLocation("other", "B")
+		backward.callSource(&pb.PutBucketChangeFeedRequest{Enabled: true}) // The opposite command keeps its revision.
 		expected := map[bool][]string{true: p.exportLines(p.Source), false: p.exportLines(p.Destination)}
 		delayed := p.startPaused(replication.CatchUp, isPause)
 		_ = backward.run(p.t.Context(), replication.CatchUp)
@@ -173,6 +174,7 @@ func TestDeletionOfTheSourceNeverReachesTheDestinationOfACutover(t *testing.T) {
 func TestDelayedCutoverLeavesTheOwnerOfALaterCutback(t *testing.T) {
 	runAtEachCall(t, func(p regionPair, isPause func() bool) {
 		delayed := p.startPaused(replication.CutOver, isPause)
+		hasClaimed := p.reverse().isSourceStandby()
 		require.NoError(p.t, p.run(p.t.Context(), replication.CutOver))
 		p.reverse().putLocation("k", "B")
 		require.NoError(p.t, p.reverse().run(p.t.Context(), replication.CutOver))
@@ -180,6 +182,7 @@ func TestDelayedCutoverLeavesTheOwnerOfALaterCutback(t *testing.T) {
 		acknowledged := p.exportLines(p.Source)
 		_ = delayed.finish()
 		require.NotEqual(p.t, p.isSourceOwner(), p.reverse().isSourceOwner())
+		require.True(p.t, p.isSourceOwner() || !hasClaimed, "the command has continued after a takeover")
 		if require.Equal(p.t, acknowledged, p.exportLines(p.Source)); !p.isSourceOwner() {
 			p.requireEqualBuckets()
 		}
