@@ -46,6 +46,7 @@ func TestInterruptedCutoverCannotBeReversed(t *testing.T) {
 		err := p.reverse().run(t.Context(), replication.CutOver)
 		require.Equal(t, acknowledged, p.exportLines(p.Source))
 		require.ErrorIs(t, err, replication.ErrRefused)
+		require.ErrorContains(t, err, "can lack its writes")
 
 		require.NoError(t, p.run(t.Context(), replication.CutOver))
 		require.Equal(t, acknowledged, p.exportLines(p.Destination))

@@ -194,8 +194,10 @@ func TestLostPromotionIsRepeatedOnlyFromTheLaterOwner(t *testing.T) {
 			require.NoError(t, backward.run(t.Context(), replication.CutOver))
 		})
 		// Each bucket now claims that a cutover has demoted it last.
-		acknowledged := backward.exportLines(backward.Source)
+		acknowledged, overwriting := backward.exportLines(backward.Source), p.pair
+		overwriting.Overwrite = true
 		require.ErrorIs(t, p.pair.run(t.Context(), replication.CutOver), replication.ErrRefused)
+		require.ErrorIs(t, overwriting.run(t.Context(), replication.CutOver), replication.ErrRefused)
 		require.NoError(t, p.pair.reverse().run(t.Context(), replication.CutOver))
 		require.Equal(t, acknowledged, p.pair.exportLines(p.pair.Source))
 		p.putETag("next")

@@ -216,6 +216,21 @@ func TestCutoverEndsAfterATakeoverBeforeItsDemotion(t *testing.T) {
 	})
 }
 
+func TestCutoverChecksForATakeoverJustBeforeItsDemotion(t *testing.T) {
+	unnoticedCount := 0
+	runAtEachCall(t, func(p regionPair, isPause func() bool) {
+		cutover := p.startPaused(replication.CutOver, isPause)
+		isTakenOver := p.isSourceOwner() && p.reverse().isSourceStandby()
+		if isTakenOver {
+			p.catchUp()
+		}
+		if cutover.finish() == nil && isTakenOver {
+			unnoticedCount++
+		}
+	})
+	require.Equal(t, 1, unnoticedCount, "only a takeover after the last read of the destination")
+}
+
 func TestThirdRegionKeepsItsCopyOfADeletedStandby(t *testing.T) {
 	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
 		third := p

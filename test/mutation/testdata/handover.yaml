@@ -125,7 +125,7 @@ ReopenedUploadFreesItsParts:
   original: 'if r.isSequenceDisowned(key, upload) {'
   replacement: 'if false {'
   test_package: internal/testing/simulation
-  tests: TestFormerSourceFreesNoPartOfAReopenedUpload
+  tests: TestRecoveredPartitionFreesNoPartOfAReopenedUpload
 
 ReturnedOwnerResolvesEarlierLabels:
   package: internal/cell/index

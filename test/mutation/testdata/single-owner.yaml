@@ -19,12 +19,12 @@ UnfinishedCutoverLosesItsSource:
   test_package: internal/testing/simulation
   tests: TestDeletionOfTheSourceNeverReachesTheDestinationOfACutover
 
-DelayedCutoverDemotesALaterOwner:
+CutoverDemotesAfterATakeover:
   package: client/replication
   original: 'if destination.Standby.GetWriterId() != r.writerID {'
   replacement: 'if _ = destination; false {'
   test_package: internal/testing/simulation
-  tests: TestDelayedCutoverLeavesTheOwnerOfALaterCutback
+  tests: TestCutoverChecksForATakeoverJustBeforeItsDemotion
 
 DelayedDeletionNamesNoWriter:
   package: client/replication
