@@ -165,6 +165,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 | [backup-simulation](backup-simulation.md) | Checking backups, restores and imports under random faults | |
 | [mutation-tests](mutation-tests.md) | Testing the tests with planted bugs | |
 | [ci-time](ci-time.md) | Compiler flags for CI on two cores | **Entirely:** CI sets no compiler flags |
+| [cost-of-bug-fixes](cost-of-bug-fixes.md) | What the fixes of protocol version 6 cost | |
 | [changed-tests](changed-tests.md) | A judgement of the tests that were changed after a failure, and of those that fail now and then | |
 | [older-bugs](older-bugs.md) | The state of 34 older losses, wrong answers and leaks | |
 | [bufconn-stale-deadline](bufconn-stale-deadline.md) | A test network failed reads after a cleared deadline | |
