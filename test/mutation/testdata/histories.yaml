@@ -53,6 +53,6 @@ DataPlaneReusesALocation:
 
 GatewayIgnoresTheOwner:
   package: examples/s3gateway
-  original: 'return fmt.Errorf("%q: %w", location, errOtherOwner)'
-  replacement: return nil
+  original: 'return nil, fmt.Errorf("%q: %w", location, errOtherOwner)'
+  replacement: return nil, nil
   tests: TestGarbageRecordFreesOnlyABlobOfItsOwner

@@ -150,6 +150,6 @@ ReusedReadingRefusesAnEndedRetention:
 ExpiryRemovesLockedVersions:
   package: internal/cell/index
   original: 'if !removed.isLatest { return b.applyVersionChanges(key, removal)'
-  replacement: 'if requested.ifNoncurrent { removal.cause = causePromotion }; if !removed.isLatest { return b.applyVersionChanges(key, removal)'
+  replacement: 'if requested.expiry.GetIfNoncurrent() { removal.cause = causePromotion }; if !removed.isLatest { return b.applyVersionChanges(key, removal)'
   tests: TestLocksHoldUnderRandomFaultsWithOneClockAYearOff
   test_package: internal/testing/simulation
