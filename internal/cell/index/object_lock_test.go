@@ -407,3 +407,15 @@ func BenchmarkPutWithDefaultRetention(b *testing.B) {
 		})
 	}
 }
+
+// No version requires the lock, and it must still never be disabled.
+func TestEmptyPartitionKeepsObjectLockThatANewerStateLacks(t *testing.T) {
+	f := newSplitFixture(t)
+	f.enableVersioning()
+	f.splitAt("m")
+	recovered := f.exchangeState("", nil).State
+	f.setDefaultRetention(nil)
+
+	recovered.Revision = f.exchangeState("", nil).State.Revision + 1
+	require.True(t, f.exchangeState("z", recovered).State.Configuration.GetObjectLock().GetEnabled())
+}

@@ -138,7 +138,7 @@ RecoveredStateClearsObjectLock:
   package: internal/cell/index
   original: 'isRejected := losesLock ||'
   replacement: 'isRejected := (losesLock && false) ||'
-  tests: TestPartitionKeepsObjectLockThatANewerStateLacks
+  tests: TestEmptyPartitionKeepsObjectLockThatANewerStateLacks
 
 ReusedReadingRefusesAnEndedRetention:
   package: internal/cell

@@ -192,5 +192,5 @@ RecoveryKeepsOutdatedRetention:
   package: internal/control/recovery
   original: 'Retention: p.findNewestRetention(),'
   replacement: ''
-  tests: TestRecoveryKeepsAPauseThatItsArchiveMissed
+  tests: TestRecoveryKeepsTheRestoreWindowOfABackupThatItsSurvivorMissed
   test_package: internal/testing/simulation
