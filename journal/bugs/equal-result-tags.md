@@ -23,4 +23,5 @@ partitions. Storing the ID would add up to 128 bytes to each write, and protect 
 shared cores. A first version shared an iterator that was not inlined, and took 1,968 to 2,537 ns with 14 allocations. A move reads one page for each page of results that the destination already has.
 
 **Tests.** `TestResultsOfManyPartitionsSurviveEqualTags` has about 15 pairs of equal tags. `TestRandomDeleteObjectsApplyEachEntryOnce` repeats random batches across
-splits, merges, moves, old maps and faults, and `TestDeleteObjectsInManyPartitionsApplyEachEntryOnce`, with the tag `long`, does so with 80 partitions.
+splits, merges, moves, old maps and faults. It has too few calls to meet equal tags. Variants with 48 and 80 partitions and thousands of calls did not end within 7 and 4
+minutes of a simulation, the first also with the earlier code, and were dropped. The case itself repeats 24,000 calls in 32 partitions.
