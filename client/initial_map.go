@@ -7,8 +7,8 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 )
 
-// ErrAmbiguousRegion is the cause of a failure of New if no region has a majority of Config.Endpoints, and
-// either nodes of several regions answer, or only a minority of the nodes of one. Config.RegionID resolves it.
+// ErrAmbiguousRegion is the cause of a failure of New if nodes of several regions answer, and no
+// region has a majority of Config.Endpoints.
 var ErrAmbiguousRegion = mapstore.ErrAmbiguousRegion
 
 // loadInitialMap returns once the store has a map, from the cache file or from the endpoints.
@@ -16,9 +16,7 @@ func (p *mapPoller) loadInitialMap(ctx context.Context, config Config, timeout t
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	cached := mapstore.Open(mapstore.Config{File: p.cacheFile, Logger: config.Logger}).Current()
-	search := mapstore.RegionSearch{
-		Pool: p.pool, Endpoints: p.endpoints, RegionID: config.RegionID, Cached: cached, RefusesMinority: true,
-	}
+	search := mapstore.RegionSearch{Pool: p.pool, Endpoints: p.endpoints, RegionID: config.RegionID, Cached: cached}
 	choice, err := search.ChooseRegion(ctx)
 	if err != nil {
 		return err

@@ -27,7 +27,7 @@ half or more of the endpoints silent it takes 1.5 s longer. Refused connections 
 stale endpoint and two silent ones then passed although the listed nodes had answered for the new region. The table of
 `TestRegionSearchChoosesByEvidence` found it.
 
-**What remains.** If no node of the intended region answers, a stale one is indistinguishable from the last survivor.
-[stale-region-chosen](bugs/stale-region-chosen.md) has the later rule for that case.
+**What remains.** If no node of the intended region answers, a stale one is indistinguishable from the last survivor, and
+is followed. A router corrects that once a majority answers. Pinning excludes it.
 
 **Tests.** `TestCommandsIgnoreNodesOfAnEarlierRegion` runs both regions as processes. With the binary of 6d4c551 it fails.

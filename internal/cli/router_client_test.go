@@ -34,28 +34,21 @@ func serveRegionMap(t *testing.T, network transport.Network, address, regionID s
 	return server.Stop
 }
 
-// After a power loss, nodes of an earlier region can be the first to return.
-func TestRouterWaitsForHalfOfItsEndpointsAndThenYieldsOnlyToAMajority(t *testing.T) {
+// After a power loss, a node of an earlier region can be the first to return.
+func TestRouterThatStartedFromAMinorityYieldsOnlyToAMajority(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, endpoints := transporttest.NewNetwork(), []string{"node-1:1", "node-2:1", "node-3:1", "node-4:1"}
-		stopFirst, started := serveRegionMap(t, network, endpoints[0], "first"), make(chan *routerClient, 1)
-		go func() {
-			started <- startRouterClient(t.Context(), client.Config{
-				Endpoints: endpoints, Network: network, Logger: slog.New(slog.DiscardHandler),
-			})
-		}()
-		time.Sleep(time.Minute)
-		require.Empty(t, started)
-		stopLast := serveRegionMap(t, network, endpoints[3], "first")
-		region := <-started
+		network := transporttest.NewNetwork()
+		stopFirst := serveRegionMap(t, network, "a", "first")
+		region := startRouterClient(t.Context(), client.Config{
+			Endpoints: []string{"a", "b", "c"}, Network: network, Logger: slog.New(slog.DiscardHandler),
+		})
 		defer region.close()
 		stopFirst()
-		stopLast()
 
-		for i, expectedRegion := range []string{"first", "first", "second"} {
-			defer serveRegionMap(t, network, endpoints[i+1], "second")()
+		for _, step := range []struct{ address, expectedRegion string }{{"b", "first"}, {"c", "second"}} {
+			defer serveRegionMap(t, network, step.address, "second")()
 			time.Sleep(2 * maxRegionCheckInterval)
-			require.Equal(t, expectedRegion, region.current.Load().Map().RegionId)
+			require.Equal(t, step.expectedRegion, region.current.Load().Map().RegionId)
 		}
 	})
 }

@@ -78,20 +78,3 @@ func TestCommandsIgnoreNodesOfAnEarlierRegion(t *testing.T) {
 		require.Contains(t, result.Stderr, "the control cell is not serving")
 	})
 }
-
-// Two nodes of an earlier region still serve a cell, and the other endpoints do not answer.
-func TestDataCommandRefusesAMinorityOfARegionUnlessItIsPinned(t *testing.T) {
-	t.Parallel()
-	layout := devcluster.Layout{NodeCount: 3, RackCount: 3, CellCount: 1, GarbageGracePeriod: time.Hour}
-	earlier := devtest.Start(t, devcluster.Config{Layout: layout})
-	earlierID := earlier.NewClient().Map().RegionId
-	earlier.RequireCLI("bucket", "create", "acme/photos")
-	for _, node := range earlier.Nodes[2:] {
-		node.Kill()
-	}
-	result := earlier.RunCLI("object", "list", "acme/photos")
-	require.Equal(t, 1, result.ExitCode)
-	require.Contains(t, result.Stderr, earlierID)
-	require.Contains(t, result.Stderr, "--region-id")
-	earlier.RequireCLI("object", "list", "acme/photos", "--region-id", earlierID)
-}

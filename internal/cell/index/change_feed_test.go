@@ -311,16 +311,20 @@ func TestDeletedPartitionNamesTheUnreadKeys(t *testing.T) {
 	require.Equal(t, "m", page.Unread.GetStartKey())
 }
 
+// With protocol version 5 the merged keys have one floor, as they do once floors have been joined.
 func TestPageDoesNotEndBetweenChangesWithOnePosition(t *testing.T) {
-	f := newFeedFixture(t)
-	f.splitAt("m")
-	reader := startReader(f.newBucketReader())
-	f.scope.Time, f.timeStep = f.scope.Time+1, 0
-	f.putKeys("a", "y", "b", "z")
-	f.timeStep = 1
-	f.mergeAll()
-	reader.request.MaxChanges = 1
-	reader.requireChanges("PUT a, PUT y, PUT b, PUT z")
+	for _, protocolVersion := range []uint32{peerpb.ProtocolV5, peerpb.CurrentProtocol} {
+		f := newFeedFixture(t)
+		f.scope.ProtocolVersion = protocolVersion
+		f.splitAt("m")
+		reader := startReader(f.newBucketReader())
+		f.scope.Time, f.timeStep = f.scope.Time+1, 0
+		f.putKeys("a", "y", "b", "z")
+		f.timeStep = 1
+		f.mergeAll()
+		reader.request.MaxChanges = 1
+		reader.requireChanges("PUT a, PUT y, PUT b, PUT z")
+	}
 }
 
 func TestChangeOfACollectedMultipartVersionSaysSo(t *testing.T) {

@@ -25,10 +25,9 @@ const (
 	EndpointStagger    = 25 * time.Millisecond
 	endpointRetryDelay = 100 * time.Millisecond
 	// Without a majority at listedNodeDelay after the first answer, a search also asks up to
-	// listedNodeCount nodes of each map. If too few of them answer, it asks up to maxListedNodeCount.
-	listedNodeDelay    = 250 * time.Millisecond
-	listedNodeCount    = 16
-	maxListedNodeCount = 64
+	// listedNodeCount nodes of each map.
+	listedNodeDelay = 250 * time.Millisecond
+	listedNodeCount = 16
 	// silenceTimeout after the first answer, a search decides without the silent nodes.
 	// It covers one retransmission of a TCP SYN.
 	silenceTimeout = 1500 * time.Millisecond
@@ -43,8 +42,7 @@ const (
 //  2. A majority of the endpoints belong to one region. A node with several addresses counts once.
 //  3. The endpoints that answer belong to one region, or the cached region is among theirs. Most
 //     nodes that answer belong to it too, counting a sample of those that the maps list. To replace
-//     the cached region, it must also run at most of the endpoints and its sampled addresses. Without
-//     a cached region and with RefusesMinority, it must run at half of them.
+//     the cached region, it must also run at most of the endpoints and its sampled addresses.
 //  4. No node contradicts the cached map.
 //
 // See journal/region-choice.md.
@@ -57,9 +55,6 @@ type RegionSearch struct {
 	Cached *routing.Map
 	// FailsFast ends the search once every address has answered or failed. Otherwise endpoints are retried.
 	FailsFast bool
-	// RefusesMinority is for a process that reads or writes objects. A few remaining nodes of an earlier region
-	// look like the survivors of the intended one, which only the commands that repair a region need.
-	RefusesMinority bool
 }
 
 // RegionChoice is the result of a RegionSearch.
@@ -94,11 +89,6 @@ type runningSearch struct {
 	failures  map[string]error
 	// sampleSizes counts, by region ID, the listed addresses that were sampled and are no endpoints.
 	sampleSizes map[string]int
-	// listedAddresses has each region's addresses in random order, of which the first sampledCounts were sampled.
-	listedAddresses map[string][]string
-	sampledCounts   map[string]int
-	// isMinority is true if the region of rule 3 has had too few nodes.
-	isMinority bool
 	// These are zero until the first answer.
 	samplingTime, decisionTime time.Time
 
@@ -120,9 +110,6 @@ func (s RegionSearch) ChooseRegion(ctx context.Context) (RegionChoice, error) {
 		failures:     make(map[string]error),
 		sampleSizes:  make(map[string]int),
 		answers:      make(chan mapAnswer),
-
-		listedAddresses: make(map[string][]string),
-		sampledCounts:   make(map[string]int),
 	}
 	r.tally = newRegionTally(len(r.unasked))
 	for _, address := range r.unasked {
@@ -194,20 +181,15 @@ func (r *runningSearch) findProvisionalRegion(ctx context.Context, cacheTime tim
 		return ""
 	}
 	if r.isIdle() || !now.Before(r.samplingTime) {
-		r.askListedNodes(ctx, listedNodeCount)
+		r.askListedNodes(ctx)
 	}
 	if !r.isIdle() && now.Before(r.decisionTime) {
 		return ""
 	}
 	regionID = r.tally.findUncontested(cachedID)
 	// After a power loss, a few nodes of an earlier region can start before any node of the cached one.
-	addressCount, nodeCount := r.tally.endpointCount+r.sampleSizes[regionID], len(r.tally.nodes[regionID])
-	if cachedID != "" && regionID != cachedID && 2*nodeCount <= addressCount {
-		return ""
-	}
-	r.isMinority = r.RefusesMinority && cachedID == "" && regionID != "" && 2*nodeCount < addressCount
-	if r.isMinority {
-		r.askListedNodes(ctx, maxListedNodeCount)
+	addressCount := r.tally.endpointCount + r.sampleSizes[regionID]
+	if cachedID != "" && regionID != cachedID && 2*len(r.tally.nodes[regionID]) <= addressCount {
 		return ""
 	}
 	return regionID
@@ -260,9 +242,6 @@ func (r *runningSearch) describeFailure(contextErr error) error {
 	if cachedID := r.getCachedID(); len(r.tally.nodes) > 1 || cachedID != "" && r.tally.hasOtherRegion(cachedID) {
 		return errors.Join(r.tally.describeAmbiguity(cachedID), errors.Join(failures...))
 	}
-	if r.isMinority {
-		return errors.Join(r.tally.describeMinority(), errors.Join(failures...))
-	}
 	return fmt.Errorf("no endpoint supplied the routing map: %w",
 		cmp.Or(errors.Join(contextErr, errors.Join(failures...)), errors.New("there are no endpoints")))
 }
@@ -306,28 +285,21 @@ func (r *runningSearch) askEndpoints(ctx context.Context, count int) {
 	r.unasked = r.unasked[count:]
 }
 
-// askListedNodes extends the sample of each map to count nodes. It finds the nodes of another region at the
-// addresses of a stale map.
-func (r *runningSearch) askListedNodes(ctx context.Context, count int) {
+// askListedNodes finds the nodes of another region at the addresses of a stale map.
+func (r *runningSearch) askListedNodes(ctx context.Context) {
 	for regionID, store := range r.stores {
-		if store.Current() == nil {
+		if _, isSampled := r.sampleSizes[regionID]; isSampled || store.Current() == nil {
 			continue
 		}
-		if r.listedAddresses[regionID] == nil {
-			nodes := store.Current().Nodes()
-			for _, i := range rand.Perm(len(nodes)) {
-				r.listedAddresses[regionID] = append(r.listedAddresses[regionID], nodes[i].Address)
-			}
-		}
-		addresses := r.listedAddresses[regionID]
-		for ; r.sampledCounts[regionID] < min(count, len(addresses)); r.sampledCounts[regionID]++ {
-			address := addresses[r.sampledCounts[regionID]]
-			if r.isEndpoint[address] {
+		r.sampleSizes[regionID] = 0
+		nodes := store.Current().Nodes()
+		for _, i := range rand.Perm(len(nodes))[:min(len(nodes), listedNodeCount)] {
+			if r.isEndpoint[nodes[i].Address] {
 				continue
 			}
 			r.sampleSizes[regionID]++
-			if _, wasAsked := r.isPending[address]; !wasAsked {
-				r.startRequests(ctx, address, false)
+			if _, wasAsked := r.isPending[nodes[i].Address]; !wasAsked {
+				r.startRequests(ctx, nodes[i].Address, false)
 			}
 		}
 	}

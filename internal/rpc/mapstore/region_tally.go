@@ -15,8 +15,7 @@ const unanimousCount = 16
 // maxListedCount bounds each list of addresses in an error.
 const maxListedCount = 8
 
-// ErrAmbiguousRegion reports that no region has a majority of the endpoints, and that either several
-// regions answer, or only a minority of the nodes of one.
+// ErrAmbiguousRegion reports nodes of several regions, of which none has a majority of the endpoints.
 var ErrAmbiguousRegion = errors.New("no region has a majority of the endpoints")
 
 // nodeIdentity is the same for all addresses of one node.
@@ -96,12 +95,4 @@ func (t *regionTally) describeAmbiguity(cachedID string) error {
 	}
 	return fmt.Errorf("%w: %s. Stop the nodes of the other region, correct the endpoints, or pin the region ID",
 		ErrAmbiguousRegion, strings.Join(regions, "; "))
-}
-
-// describeMinority requires that the nodes of one region have answered.
-func (t *regionTally) describeMinority() error {
-	regionID := slices.Collect(maps.Keys(t.nodes))[0]
-	return fmt.Errorf("%w: region %q has %d of %d endpoints, and most of its nodes do not answer, so it can be an "+
-		"earlier region. If it is the intended one, pin its ID",
-		ErrAmbiguousRegion, regionID, len(t.endpoints[regionID]), t.endpointCount)
 }

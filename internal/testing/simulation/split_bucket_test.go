@@ -202,9 +202,7 @@ func TestLostPartitionFailsOnlyItsOwnKeys(t *testing.T) {
 		b.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
 		PowerOff(slices.Concat(region.WaitForVoters(b.listPartitions()[0].Cell), region.ControlMachines())...)
 
-		// Three of nine nodes remain, which a client without a cached map takes only with the region's ID.
-		newClient := region.connectClient(region.newEndpoint("new-client"),
-			client.Config{Endpoints: region.listAddresses(), RegionID: b.writer.client.Map().RegionId})
+		newClient := region.NewClient("new-client")
 		require.NoError(t, putKey(t.Context(), newClient, "z"))
 		require.Error(t, putKey(t.Context(), newClient, "a"))
 		listing := &cellindexv1.ListObjectsRequest{Account: bulkName, Bucket: bulkName}
