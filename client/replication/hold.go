@@ -35,11 +35,14 @@ type garbageHold struct {
 // beginHold holds all garbage of the source, unless the standby has a hold. It requires an enabled feed.
 func (r *replicator) beginHold(ctx context.Context) error {
 	r.hold = garbageHold{callTime: time.Now(), pendingCallCount: 2}
-	if r.isSourceStandby || !r.hasSourceRevision { // The first frees nothing new, and the second lacks the method.
+	// A demoted source withholds all its garbage, and a node without revisions lacks the method.
+	if r.endsWritePause || !r.hasSourceRevision {
 		return nil
 	}
 	err := r.holdPartitions(ctx)
-	if errors.Is(err, cellindexv1.Error_NOT_IMPLEMENTED) || errors.Is(err, cellindexv1.Error_PERMISSION_DENIED) {
+	// The leader of a later partition can be such a node. It finds no body in the request.
+	if errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT) || errors.Is(err, cellindexv1.Error_NOT_IMPLEMENTED) ||
+		errors.Is(err, cellindexv1.Error_PERMISSION_DENIED) {
 		r.Logger.Warn("the source frees the bytes of a lagging standby after its grace period", "error", err)
 		return nil
 	}

@@ -20,6 +20,11 @@ retention, and `status` reports it after 10 minutes. The lag's writes exist only
 | A longer grace period for replicated buckets | It would keep a day of garbage also beside a current standby |
 | The feed's cursor as the confirmation | A garbage chunk has no position in the feed, and an abort has no change |
 
+An independent tester found three bugs in the first version. A later bucket inherited the hold of a deleted one. A source that
+was a standby got none, and freed the locations of its own standby after a cutover to it. And during an upgrade, the previous
+release's leader of a later partition rejected the unknown method, which ended the run. The last has no test in the
+repository, because it needs both releases: the tester's script checked it.
+
 **Cost.** One write per partition every 5 s for a follower, or every minute while idle. After a single copy, the source keeps
 its garbage for a day, unless the feed is disabled.
 

@@ -64,3 +64,16 @@ func TestMarkOfOnePartitionReleasesNothingOfAnotherAfterTheirMerge(t *testing.T)
 	f.holdGarbage("k", "east", mergedMark)
 	require.Equal(t, []string{"Z"}, f.listGarbageLocations())
 }
+
+func TestLaterBucketInheritsNoHold(t *testing.T) {
+	f := newHoldFixture(t)
+	f.scope.HasDefaultChangeFeed = true
+	f.splitAt("m")
+	f.holdGarbage("k", "east", 0)
+	f.holdGarbage("z", "east", 0)
+	f.executeRequest(&pb.DeleteBucketRequest{})
+	f.executeRequest(&pb.CreateBucketRequest{})
+	f.releaseLocation("k", "A")
+	f.releaseLocation("z", "Z")
+	require.Equal(t, []string{"A", "Z"}, f.listGarbageLocations())
+}

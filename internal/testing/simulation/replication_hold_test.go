@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/client/replication"
 )
 
 func TestSourceFreesNoLocationOfALaggingStandby(t *testing.T) {
@@ -22,5 +24,20 @@ func TestSourceFreesNoLocationOfALaggingStandby(t *testing.T) {
 		backward.Overwrite = true
 		backward.catchUp()
 		require.Empty(t, p.pair.collectSourceGarbage())
+	})
+}
+
+func TestPromotedStandbyFreesNoLocationOfItsOwnStandby(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		p.putLocation("k", "replicated")
+		p.catchUp()
+		onward := p.reverse()
+		onward.Destination = startRegion(t, Config{Seed: 2}).NewClient(ClientHosts[1])
+		onward.catchUp()
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		onward.putLocation("k", "later")
+		require.Empty(t, onward.collectSourceGarbage())
+		onward.catchUp()
+		require.Equal(t, []string{"replicated"}, onward.collectSourceGarbage())
 	})
 }
