@@ -33,6 +33,7 @@ The last seven verdicts are from reading the tests or their journal entries, wit
 | `crash-clone-deadlock` | Pebble's `MemFS.Link` takes a read lock twice. The simulation's disk avoided that, and the disk of the node's tests did not | Fixed; `TestPowerLossDuringALinkDoesNotDeadlock` hung before |
 | `full-disk-refusal-unknown-outcome` | The client reports an unknown outcome if an earlier attempt was unanswered, which is right. Why one was is unknown | **Not reproduced** in 150 runs at a load average of 30 to 80 |
 | `failover-with-long-round-trips` | Unknown | **Not reproduced** in 240 runs |
+| `TestTicksWaitForThoseOfOtherCellsUnlessTheCellHasABackup` | It counted 7 entries instead of 5 in 1 of 800 runs on several threads, presumably with two that had waited in the previous period | It lets those commit first; the bound is unchanged |
 | `slow-region-verify` | The known issues `move-on-slow-disks` and `merge-on-slow-disks` | Open |
 | `archive-export-term-start`, `unexplained-p99-spikes`, and three races of reproductions outside the repository | | Not examined |
 

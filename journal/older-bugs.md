@@ -7,7 +7,7 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | Name | State | Detail |
 |---|---|---|
 | `recovery-loses-cutover` | Fixed | The control cell records each handover |
-| `promoted-lagging-standby` | Open | [`promoted-lagging-standby`](../docs/reference/known-issues.md#promoted-lagging-standby) |
+| `promoted-lagging-standby` | Narrowed | The source withholds the garbage for the retention of its feed. Beyond that: [`promoted-lagging-standby`](../docs/reference/known-issues.md#promoted-lagging-standby) |
 | `pause-lost-with-replicas` | Fixed | [Half of the nodes store a pause](bugs/pause-lost-with-replicas.md) |
 | `import-of-freed-or-shared-locations` | Argued | The file and the index are the same whether or not another system has freed an opaque location |
 | `redelivered-garbage-frees-reused-location` | Fixed | The gateway labels older blobs before it collects |
@@ -27,7 +27,7 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | `restored-null-version-superseded` | Fixed | The feed has the deletion first |
 | `span-time-goes-back` | Argued | [`span-time-goes-back`](../docs/reference/known-issues.md#span-time-goes-back). The survivors are the same for every lost duration |
 | `storage-class-usage-empty` | Open | [`storage-class-usage-empty`](../docs/reference/known-issues.md#storage-class-usage-empty) |
-| `stale-region-chosen` | Open | An assumption of the guarantees |
+| `stale-region-chosen` | Attempt failed | [`stale-region-chosen`](../docs/reference/known-issues.md#stale-region-chosen). Refusing a minority broke legal starts, and was undone. Certificates that name the region are untried |
 | `uncommitted-writes-choice` | Argued | The survivor's log is the same whether the destroyed majority committed or overwrote the entry |
 | `unverified-restore-freed` | Open | [`unverified-restore-freed`](../docs/reference/known-issues.md#unverified-restore-freed) |
 | `default-retention-too-long` | Fixed | Other nodes' clocks break the tie |

@@ -41,6 +41,7 @@ func TestTicksWaitForThoseOfOtherCellsUnlessTheCellHasABackup(t *testing.T) {
 		require.NoError(t, f.FindLeader().RunAsLeader(t.Context(), func(ctx context.Context, l *cell.Leader) error {
 			return l.Retention.UpdateSettings(ctx, settings, 0)
 		}))
+		time.Sleep(time.Second) // The entries that waited in the previous period commit.
 		require.InDelta(t, 5, countEntries(50, time.Second), 1)
 	})
 }
