@@ -31,16 +31,17 @@ func (c *Client) describeDestination(forwarded *call) requestlimit.Destination {
 	return requestlimit.Destination{Cell: forwarded.cell, MappedCell: c.getMap().Lookup(forwarded.position).Cell}
 }
 
-// moveShareToWaitingParts counts a forwarded deletion for a cell that it still waits for, until ctx ends. If that
-// cell's share is used up, it cancels the parts, all of which have then waited for shareCheckInterval.
+// moveShareToWaitingParts counts a forwarded deletion for a cell that it still waits for, until ctx ends. If the
+// share of each is used up, it cancels the parts, all of which have then waited for shareCheckInterval.
 func (d *splitDeletion) moveShareToWaitingParts(
 	ctx context.Context, reservation *requestlimit.Reservation, cancelParts context.CancelFunc,
 ) {
+	tryMoveShare := func(destination requestlimit.Destination) bool { return reservation.MoveShare(destination) == nil }
 	for concurrent.Sleep(ctx, shareCheckInterval) {
 		d.mutex.Lock()
 		waiting := slices.Clone(d.waitingDestinations)
 		d.mutex.Unlock()
-		if len(waiting) > 0 && reservation.MoveShare(waiting[0]) != nil {
+		if len(waiting) > 0 && !slices.ContainsFunc(waiting, tryMoveShare) {
 			cancelParts()
 		}
 	}

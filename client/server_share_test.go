@@ -44,6 +44,13 @@ func TestClient_LeavesTheBudgetOfItsServerToHealthyCells(t *testing.T) {
 }
 
 func TestClient_CountsASplitDeletionForTheCellThatItWaitsFor(t *testing.T) {
+	for _, healthyDelay := range []time.Duration{0, shareCheckInterval + 50*time.Millisecond} {
+		t.Run(healthyDelay.String(), func(t *testing.T) { checkDeletionsBesideLostCell(t, healthyDelay) })
+	}
+}
+
+func checkDeletionsBesideLostCell(t *testing.T, healthyDelay time.Duration) {
+	t.Helper()
 	const requestSize = 200 << 10
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		region.splitBucketAt([]string{"m"}).publishRoutes()
@@ -58,6 +65,7 @@ func TestClient_CountsASplitDeletionForTheCellThatItWaitsFor(t *testing.T) {
 			return c.Do(requestlimit.WithReservation(t.Context(), &reservation), body.Envelope())
 		}
 		region.stopCell(2)
+		region.delayReplies(1, healthyDelay)
 		var deletions sync.WaitGroup
 		for range 200 {
 			deletions.Go(func() {

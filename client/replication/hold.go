@@ -30,6 +30,8 @@ type garbageHold struct {
 	callTime time.Time
 	// pendingCallCount further calls release the garbage of the last applied change: one marks, and one confirms.
 	pendingCallCount int
+	// Until the first advance, the hold can be an expired one of an earlier run.
+	hasAdvanced bool
 }
 
 // beginHold holds all garbage of the source, unless the standby has a hold. It requires an enabled feed.
@@ -53,6 +55,8 @@ func (r *replicator) beginHold(ctx context.Context) error {
 func (r *replicator) advanceHoldIfDue(ctx context.Context) error {
 	isIdle := r.hold.pendingCallCount == 0 || r.hold.marks == nil
 	switch age := time.Since(r.hold.callTime); {
+	case r.hold.marks != nil && !r.hold.hasAdvanced:
+		return r.advanceHold(ctx)
 	case age < holdInterval || (isIdle && age < idleHoldInterval):
 		return nil
 	case r.hold.marks == nil:
@@ -101,7 +105,10 @@ func (r *replicator) holdPartitions(ctx context.Context) error {
 	}
 	err := concurrent.ForEach(ctx, maxCallCount, partitions, holdRoute)
 	if err == nil {
-		r.hold = garbageHold{marks: marks, callTime: time.Now(), pendingCallCount: max(r.hold.pendingCallCount-1, 0)}
+		r.hold = garbageHold{
+			marks: marks, callTime: time.Now(), pendingCallCount: max(r.hold.pendingCallCount-1, 0),
+			hasAdvanced: r.hold.marks != nil,
+		}
 	}
 	return err
 }

@@ -64,6 +64,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [default-retention-too-long](default-retention-too-long.md) | With one voter down, a fast clock lengthened a default retention |
 | [delayed-leader-fails-calls](delayed-leader-fails-calls.md) | A round trip of 850 ms to the leader's node failed PUTs |
 | [deleted-bucket-stays-unfinished](deleted-bucket-stays-unfinished.md) | A deleted bucket stayed in the report of unfinished restores |
+| [deleted-destination-keeps-source-demoted](deleted-destination-keeps-source-demoted.md) | The manual promised that a cutover returns the source after its destination's deletion |
 | [deleted-last-segments](deleted-last-segments.md) | A restore did not notice deleted last segments |
 | [deleted-retirement](deleted-retirement.md) | A restore did not notice a deleted retirement or fork |
 | [deletion-part-ranges](deletion-part-ranges.md) | The parts of a `DeleteObjects` had no range of keys |
@@ -94,6 +95,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [erased-resume-time](erased-resume-time.md) | A leader of the previous release erased the resume time of a recovered span |
 | [eviction-closes-active-connections](eviction-closes-active-connections.md) | The first limit on connections closed active ones |
 | [excluded-recovery-states](excluded-recovery-states.md) | States that the recovery model excluded |
+| [expired-hold-not-renewed](expired-hold-not-renewed.md) | A restarted follower had no hold for 5 s after it had caught up |
 | [export-archive-discarded-writes](export-archive-discarded-writes.md) | The export of an archive had writes that a later leader had discarded |
 | [export-dev-stdout](export-dev-stdout.md) | An export to /dev/stdout replaced the redirected file |
 | [export-interrupted-by-removal](export-interrupted-by-removal.md) | `cell remove` or a drain failed a running export |
@@ -215,6 +217,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [lost-cell-lowers-shares](lost-cell-lowers-shares.md) | A lost cell lowered a healthy cell's share of a router |
 | [lost-cell-marks-ignored](lost-cell-marks-ignored.md) | A region restore ignored what a lost cell had released |
 | [lost-demotion](lost-demotion.md) | A recovery made a former source an owner again |
+| [lost-partition-cancels-healthy-part](lost-partition-cancels-healthy-part.md) | A lost partition's full share canceled the healthy part of a deletion |
 | [lost-partition-fills-healthy-share](lost-partition-fills-healthy-share.md) | Deletions that waited for a lost partition used up a healthy cell's share of a router |
 | [lost-proxy-delay](lost-proxy-delay.md) | A lost proxy delayed the writes of another cell by 0.33 s |
 | [lost-share-of-restore](lost-share-of-restore.md) | A partition lost its share of a finished restore |
@@ -347,6 +350,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [result-quota-one-move](result-quota-one-move.md) | The results of one move stopped every account's writes |
 | [result-quota-round-trip](result-quota-round-trip.md) | A span that returned counted its results again |
 | [resume-clock](resume-clock.md) | A second recovery with a wrong clock made span time go back |
+| [resume-stops-restored-owner](resume-stops-restored-owner.md) | `garbage resume` stops the writes of a bucket that was cut over to a restored region |
 | [resumed-init-other-placement](resumed-init-other-placement.md) | A resumed `init` gave one replica ID to two nodes |
 | [resumed-restore-delivery-loss](resumed-restore-delivery-loss.md) | An import accepted freed locations after a resumed restore |
 | [retention-merge](retention-merge.md) | A retention command reverted the settings that it had missed |

@@ -4,7 +4,7 @@
 
 **Cause.** A request counted for the cell of its first key until it ended, although that cell had answered.
 
-**Fix.** Every 250 ms, a `DeleteObjects` moves its share to the cell of its oldest waiting part. If that share is used up, the waiting parts are canceled, and their entries get
+**Fix.** Every 250 ms, a `DeleteObjects` moves its share to the cell of its oldest waiting part whose share has room. If none has, the waiting parts are canceled, and their entries get
 an error. Moving it unconditionally was rejected: only the healthy share is checked on arrival, so the lost cell's could take the whole budget. Counting it for all its cells
 on arrival would refuse the healthy partitions' entries too.
 

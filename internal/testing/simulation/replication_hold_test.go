@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
+	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client/replication"
 )
 
@@ -24,6 +26,23 @@ func TestSourceFreesNoLocationOfALaggingStandby(t *testing.T) {
 		backward.Overwrite = true
 		backward.catchUp()
 		require.Empty(t, p.pair.collectSourceGarbage())
+	})
+}
+
+func TestFollowerRenewsAnExpiredHoldOnceItHasCaughtUp(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		require.NoError(t, p.source.updateRetention(&pb.UpdateRetentionRequest{
+			ChangeFeed: &pb.ChangeFeedSettings{Retention: durationpb.New(time.Minute)}, Confirmed: true,
+		}))
+		p.catchUp()
+		time.Sleep(65 * time.Second)
+		p.putLocation("k", "replicated")
+		stop := p.follow()
+		time.Sleep(3 * time.Second)
+		require.Error(t, stop())
+		p.requireEqualBuckets()
+		p.putLocation("k", "lost in the lag")
+		require.Empty(t, p.collectSourceGarbage())
 	})
 }
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client/replication"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
@@ -26,6 +28,28 @@ func TestSourceFreesNoLocationOfAStandbyThatLagsBeyondTheFeed(t *testing.T) {
 		require.Equal(t, "replicated", string(promoted.Location))
 		time.Sleep(time.Minute)
 		knownissue.ExpectFailure(t, "promoted-lagging-standby", slices.Contains(p.collectSourceGarbage(), "replicated"))
+	})
+}
+
+func TestResumedGarbageStopsNoWriteOfARestoredOwner(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, p *cutoverProbe) {
+		p.setWindow(time.Hour)
+		drill := p.startDrill()
+		p.cutOver()
+		require.NoError(t, p.pair.reverse().run(t.Context(), replication.CutOver))
+		toCopy := p.pair
+		toCopy.Destination, toCopy.Overwrite = drill.NewClient(ClientHosts[0]), true
+		toCopy.catchUp()
+		require.NoError(t, toCopy.run(t.Context(), replication.CutOver))
+		require.NoError(t, putKey(t.Context(), toCopy.Destination, key))
+
+		p.waitForBackup()
+		require.NoError(t, drill.promoteCopy(false))
+		err := putKey(t.Context(), toCopy.Destination, key)
+		knownissue.ExpectFailure(t, "resume-stops-restored-owner",
+			err != nil && strings.Contains(err.Error(), "lost a demotion"))
+		toCopy.reverse().promoteSource()
+		require.NoError(t, putKey(t.Context(), toCopy.Destination, key))
 	})
 }
 
