@@ -29,7 +29,8 @@ func TestRestoreWhoseEndARecoveryHasLostIsReportedAndCanFinish(t *testing.T) {
 		for p.countObjects() == initialCount {
 			require.Less(t, time.Since(instant), window)
 		}
-		time.Sleep(100 * time.Millisecond)
+		// Within one sync of the first commit, the leader proposes at most 16 of the 20 steps.
+		time.Sleep(50 * time.Millisecond)
 		voters[2].Kill()
 		speedUp()
 		require.NoError(t, <-result)
