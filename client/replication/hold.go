@@ -75,7 +75,13 @@ func (r *replicator) advanceHold(ctx context.Context) error {
 	if err := r.storeCheckpoint(ctx); err != nil {
 		return err
 	}
-	return r.holdPartitions(ctx)
+	err := r.holdPartitions(ctx)
+	// A hold ends with its bucket. The feed can still have the bucket's last changes, which a new attempt cannot read.
+	if r.Mode == Follow && errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) {
+		r.hold.callTime = time.Now()
+		return nil
+	}
+	return err
 }
 
 // holdPartitions confirms the last marks, and takes new ones.

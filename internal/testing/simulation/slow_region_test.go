@@ -29,6 +29,14 @@ func TestSlowDisksOnAllNodesFailNoCallAndCauseNoElection(t *testing.T) {
 	t.Parallel()
 	Run(t, Config{CellCount: 3}, func(t *testing.T, region *Region) {
 		const putCount, interval = 600, 50 * time.Millisecond
+		// A transfer also raises a term, and the first leaders can be unbalanced.
+		region.WaitUntil("each node leads one cell", func(status *cellindexv1.RegionStatus) bool {
+			leaders := map[string]bool{}
+			for _, cell := range status.Cells {
+				leaders[cell.Leader] = true
+			}
+			return len(leaders) == len(status.Cells) && !leaders[""]
+		})
 		load, writer, termSum := region.StartLoad(), newBulkWriter(region), region.sumTerms()
 		retryCount := writer.client.Stats().Retries
 		restore := region.SlowDownAllSyncs(time.Second)
