@@ -158,6 +158,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [handover-gaps](handover-gaps.md) | A handover was missing, or stopped a bucket without a recovery |
 | [handshake-collapse](handshake-collapse.md) | Clients that started together stopped small nodes |
 | [held-probes](held-probes.md) | Large probes exhausted followers |
+| [hold-hides-last-deletions](hold-hides-last-deletions.md) | A follower missed the last deletions of a deleted source |
 | [hot-bucket-below-capacity](hot-bucket-below-capacity.md) | A hot bucket on pinned cores |
 | [hot-leader-cannot-receive](hot-leader-cannot-receive.md) | A hot leader that cannot receive, repeated |
 | [hung-control-leader](hung-control-leader.md) | A control leader that accepted no connection kept leading |
