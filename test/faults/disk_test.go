@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
@@ -61,4 +63,16 @@ func TestFullDisksRefuseOnlyNewDataUntilSpaceReturns(t *testing.T) {
 
 	restartWithReserve("1MiB")
 	require.NoError(t, bucket.putObject(t.Context(), "new"))
+}
+
+func TestNodesOfALocalRegionReserveAFixedSize(t *testing.T) {
+	t.Parallel()
+	region := devtest.Start(t, devcluster.Config{Layout: devcluster.Layout{CellCount: 1}})
+	pool := transport.NewPool(transport.Dialer{})
+	defer pool.Close()
+	connection, err := pool.Get(region.Nodes[0].Address)
+	require.NoError(t, err)
+	report, err := peerpb.NewNodeServiceClient(connection).GetNodeReport(t.Context(), &peerpb.GetNodeReportRequest{})
+	require.NoError(t, err)
+	require.EqualValues(t, 256<<20, report.Disk.ReserveBytes)
 }

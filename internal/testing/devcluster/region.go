@@ -181,6 +181,8 @@ func (r *Region) startNode(node *Process, port int) error {
 		"node", "start", "--name", node.Name, "--rack", node.Rack, "--data-dir", node.DataDirectory,
 		"--listen", node.Address, "--http-listen", formatAddress(port + 1),
 		"--join", strings.Join(joinAddresses, ","),
+		// The default is a fraction of the disk, which other programs can have filled beyond it.
+		"--disk-reserve", "256MiB",
 	}
 	if !slices.ContainsFunc(r.config.NodeArguments, isMemoryBudgetFlag) {
 		// By default each node would size its cache for a machine of its own.
