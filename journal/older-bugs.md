@@ -27,7 +27,7 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | `restored-null-version-superseded` | Fixed | The feed has the deletion first |
 | `span-time-goes-back` | Argued | [`span-time-goes-back`](../docs/reference/known-issues.md#span-time-goes-back). The survivors are the same for every lost duration |
 | `storage-class-usage-empty` | Open | [`storage-class-usage-empty`](../docs/reference/known-issues.md#storage-class-usage-empty) |
-| `stale-region-chosen` | Attempt failed | [`stale-region-chosen`](../docs/reference/known-issues.md#stale-region-chosen). Refusing a minority broke legal starts, and was undone. Certificates that name the region are untried |
+| `stale-region-chosen` | Fixed where the regions have met; argued otherwise | [Nodes remember foreign nodes](bugs/stale-region-chosen.md). What remains is [`stale-region-chosen`](../docs/reference/known-issues.md#stale-region-chosen) |
 | `uncommitted-writes-choice` | Argued | The survivor's log is the same whether the destroyed majority committed or overwrote the entry |
 | `unverified-restore-freed` | Open | [`unverified-restore-freed`](../docs/reference/known-issues.md#unverified-restore-freed) |
 | `default-retention-too-long` | Fixed | Other nodes' clocks break the tie |

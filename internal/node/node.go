@@ -205,8 +205,12 @@ func (n *Node) openDirectory() (err error) {
 	if err := n.directory.RequireRegion(n.config.RegionID); err != nil {
 		return err
 	}
-	mapFile := atomicfile.ChecksummedFile{FS: n.config.FS, Path: n.directory.Path("routing-map")}
-	n.maps = mapstore.Open(mapstore.Config{File: mapFile, NodeName: n.config.Name, Logger: n.config.Logger})
+	n.maps = mapstore.Open(mapstore.Config{
+		File:             atomicfile.ChecksummedFile{FS: n.config.FS, Path: n.directory.Path("routing-map")},
+		ForeignNodesFile: atomicfile.ChecksummedFile{FS: n.config.FS, Path: n.directory.Path("foreign-nodes")},
+		NodeName:         n.config.Name,
+		Logger:           n.config.Logger,
+	})
 	n.fences = fence.Open(fence.Config{
 		File:    atomicfile.ChecksummedFile{FS: n.config.FS, Path: n.directory.Path("fences")},
 		Logger:  n.config.Logger,

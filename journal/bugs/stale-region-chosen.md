@@ -1,6 +1,6 @@
 # A client reads and writes in the remains of an earlier region
 
-**Case:** `stale-region-chosen`, which is still open. **Found by** an [independent test](../zone-disk-region-tests.md). With two stale and three paused endpoints, no cached
+**Case:** `stale-region-chosen`. **Found by** an [independent test](../zone-disk-region-tests.md). With two stale and three paused endpoints, no cached
 map and no pinned region, 4 of 4 `object get` returned the earlier region's object.
 
 **Cause.** Without a majority of the endpoints, the [search](../region-choice.md) takes the only region that answers.
@@ -20,6 +20,20 @@ It also weakened P7, so that `TestLostPartitionFailsOnlyItsOwnKeys` needed a pin
 | Option | Decision |
 |---|---|
 | Always require a majority of the endpoints | Not built. One dead endpoint of two would stop every new client |
-| Certificates that name the region | The next to try, since it adds evidence. The ID is drawn after they are issued, and a restore draws a new one, so both would have to issue certificates |
+| Certificates that name the region | Not built. It is `--region-id` in another file: a restore draws a new ID, so every front end would need a new certificate before it could start, and one that has not received it would still follow the earlier region. An authority per region already gives that protection |
+| Order the regions by their creation time | Not built. It needs a clock and a field in the map, and gives nothing while the two have not met |
+| Refuse a region of which any address is foreign | One reused address would stop a client with one dead endpoint of two |
 
-**Test.** `TestOnlyRegionThatAnswersIsChosenUnlessAnotherIsPinned` is the expected failure.
+**Fix.** The two histories differ in what the stale nodes have seen. Their gossip calls the addresses of their map every second, and a node of the other region refuses it.
+After such a refusal a node asks for that region's ID, stores it in `foreign-nodes`, and sends the list with its map. The search counts a silent endpoint for the region that was
+seen there last, so the usual rule for disagreeing endpoints refuses, and names `--region-id`. An entry ends when a node of the own region answers at that address, or the address
+leaves the map. A region that has never met a foreign node at one of the client's endpoints behaves as before, so the starts that the first attempt broke still work.
+
+**Cost.** One request and one small file per foreign address. A client of a region with a known foreign node at a silent endpoint needs a majority, a cached map or a pin.
+
+**What remains, and why no fix exists.** Let no node of X have exchanged a message with a node of Y, as when X's remains start only after Y has become silent. Then the client, X's nodes and
+their disks are the same as in the history in which Y was never created. There the client must use X, by P7. Only an input that differs can separate the two, and the client's configuration
+is the only one left: a pin, a cached map or another authority. A backup store that both regions use does not help, since a restore for a drill leaves the original as the intended region.
+
+**Tests.** `TestSilentEndpointCountsForTheRegionThatWasLastSeenThere` runs both regions as processes, and restarts the stale nodes. With the list ignored by the search, `bucket list` printed
+the earlier region's bucket and exited 0. `TestOnlyRegionThatAnswersIsChosenUnlessAnotherIsPinned` is the expected failure for regions that have not met.

@@ -101,9 +101,11 @@ type RoutingMapUpdate struct {
 	// A chain, oldest first. Empty if full is set.
 	Deltas []*RoutingMapDelta `protobuf:"bytes,2,rep,name=deltas,proto3" json:"deltas,omitempty"`
 	// The node that answers GetRoutingMap, so that a caller counts its addresses as one.
-	NodeName      string `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeName string `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	// By address of the map, the region whose node answered there last, if it is another one.
+	ForeignRegionIds map[string]string `protobuf:"bytes,4,rep,name=foreign_region_ids,json=foreignRegionIds,proto3" json:"foreign_region_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RoutingMapUpdate) Reset() {
@@ -155,6 +157,13 @@ func (x *RoutingMapUpdate) GetNodeName() string {
 		return x.NodeName
 	}
 	return ""
+}
+
+func (x *RoutingMapUpdate) GetForeignRegionIds() map[string]string {
+	if x != nil {
+		return x.ForeignRegionIds
+	}
+	return nil
 }
 
 // RoutingMapVersion orders maps by control_epoch, then by sequence.
@@ -948,11 +957,15 @@ const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\vlacks_zones\x18\n" +
 	" \x01(\bR\n" +
 	"lacksZones\x12.\n" +
-	"\x13known_visibility_id\x18\v \x01(\x06R\x11knownVisibilityId\"\x94\x01\n" +
+	"\x13known_visibility_id\x18\v \x01(\x06R\x11knownVisibilityId\"\xbd\x02\n" +
 	"\x10RoutingMapUpdate\x12,\n" +
 	"\x04full\x18\x01 \x01(\v2\x18.cellindex.v1.RoutingMapR\x04full\x125\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x1d.cellindex.v1.RoutingMapDeltaR\x06deltas\x12\x1b\n" +
-	"\tnode_name\x18\x03 \x01(\tR\bnodeName\"T\n" +
+	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12b\n" +
+	"\x12foreign_region_ids\x18\x04 \x03(\v24.cellindex.v1.RoutingMapUpdate.ForeignRegionIdsEntryR\x10foreignRegionIds\x1aC\n" +
+	"\x15ForeignRegionIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"T\n" +
 	"\x11RoutingMapVersion\x12#\n" +
 	"\rcontrol_epoch\x18\x01 \x01(\x04R\fcontrolEpoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x93\x03\n" +
@@ -1033,7 +1046,7 @@ func file_api_cellindex_v1_routing_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_routing_proto_rawDescData
 }
 
-var file_api_cellindex_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_cellindex_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_cellindex_v1_routing_proto_goTypes = []any{
 	(*GetRoutingMapRequest)(nil), // 0: cellindex.v1.GetRoutingMapRequest
 	(*RoutingMapUpdate)(nil),     // 1: cellindex.v1.RoutingMapUpdate
@@ -1047,31 +1060,33 @@ var file_api_cellindex_v1_routing_proto_goTypes = []any{
 	(*Span)(nil),                 // 9: cellindex.v1.Span
 	(*Route)(nil),                // 10: cellindex.v1.Route
 	(*Redirect)(nil),             // 11: cellindex.v1.Redirect
+	nil,                          // 12: cellindex.v1.RoutingMapUpdate.ForeignRegionIdsEntry
 }
 var file_api_cellindex_v1_routing_proto_depIdxs = []int32{
 	2,  // 0: cellindex.v1.GetRoutingMapRequest.known_version:type_name -> cellindex.v1.RoutingMapVersion
 	3,  // 1: cellindex.v1.RoutingMapUpdate.full:type_name -> cellindex.v1.RoutingMap
 	8,  // 2: cellindex.v1.RoutingMapUpdate.deltas:type_name -> cellindex.v1.RoutingMapDelta
-	2,  // 3: cellindex.v1.RoutingMap.version:type_name -> cellindex.v1.RoutingMapVersion
-	4,  // 4: cellindex.v1.RoutingMap.nodes:type_name -> cellindex.v1.RoutingNode
-	5,  // 5: cellindex.v1.RoutingMap.cells:type_name -> cellindex.v1.RoutingCell
-	6,  // 6: cellindex.v1.RoutingMap.entries:type_name -> cellindex.v1.RoutingEntry
-	7,  // 7: cellindex.v1.RoutingEntry.boundaries:type_name -> cellindex.v1.RoutingBoundary
-	2,  // 8: cellindex.v1.RoutingMapDelta.base_version:type_name -> cellindex.v1.RoutingMapVersion
-	2,  // 9: cellindex.v1.RoutingMapDelta.version:type_name -> cellindex.v1.RoutingMapVersion
-	4,  // 10: cellindex.v1.RoutingMapDelta.set_nodes:type_name -> cellindex.v1.RoutingNode
-	5,  // 11: cellindex.v1.RoutingMapDelta.set_cells:type_name -> cellindex.v1.RoutingCell
-	10, // 12: cellindex.v1.RoutingMapDelta.set_routes:type_name -> cellindex.v1.Route
-	10, // 13: cellindex.v1.RoutingMapDelta.exact_routes:type_name -> cellindex.v1.Route
-	9,  // 14: cellindex.v1.Route.span:type_name -> cellindex.v1.Span
-	9,  // 15: cellindex.v1.Redirect.span:type_name -> cellindex.v1.Span
-	0,  // 16: cellindex.v1.RoutingService.GetRoutingMap:input_type -> cellindex.v1.GetRoutingMapRequest
-	1,  // 17: cellindex.v1.RoutingService.GetRoutingMap:output_type -> cellindex.v1.RoutingMapUpdate
-	17, // [17:18] is the sub-list for method output_type
-	16, // [16:17] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 3: cellindex.v1.RoutingMapUpdate.foreign_region_ids:type_name -> cellindex.v1.RoutingMapUpdate.ForeignRegionIdsEntry
+	2,  // 4: cellindex.v1.RoutingMap.version:type_name -> cellindex.v1.RoutingMapVersion
+	4,  // 5: cellindex.v1.RoutingMap.nodes:type_name -> cellindex.v1.RoutingNode
+	5,  // 6: cellindex.v1.RoutingMap.cells:type_name -> cellindex.v1.RoutingCell
+	6,  // 7: cellindex.v1.RoutingMap.entries:type_name -> cellindex.v1.RoutingEntry
+	7,  // 8: cellindex.v1.RoutingEntry.boundaries:type_name -> cellindex.v1.RoutingBoundary
+	2,  // 9: cellindex.v1.RoutingMapDelta.base_version:type_name -> cellindex.v1.RoutingMapVersion
+	2,  // 10: cellindex.v1.RoutingMapDelta.version:type_name -> cellindex.v1.RoutingMapVersion
+	4,  // 11: cellindex.v1.RoutingMapDelta.set_nodes:type_name -> cellindex.v1.RoutingNode
+	5,  // 12: cellindex.v1.RoutingMapDelta.set_cells:type_name -> cellindex.v1.RoutingCell
+	10, // 13: cellindex.v1.RoutingMapDelta.set_routes:type_name -> cellindex.v1.Route
+	10, // 14: cellindex.v1.RoutingMapDelta.exact_routes:type_name -> cellindex.v1.Route
+	9,  // 15: cellindex.v1.Route.span:type_name -> cellindex.v1.Span
+	9,  // 16: cellindex.v1.Redirect.span:type_name -> cellindex.v1.Span
+	0,  // 17: cellindex.v1.RoutingService.GetRoutingMap:input_type -> cellindex.v1.GetRoutingMapRequest
+	1,  // 18: cellindex.v1.RoutingService.GetRoutingMap:output_type -> cellindex.v1.RoutingMapUpdate
+	18, // [18:19] is the sub-list for method output_type
+	17, // [17:18] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_routing_proto_init() }
@@ -1085,7 +1100,7 @@ func file_api_cellindex_v1_routing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_routing_proto_rawDesc), len(file_api_cellindex_v1_routing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -268,9 +268,13 @@ func (a *Agent) callExchange(
 	}
 	request.Sender, request.Recipient, request.Claim = a.describeSelf(), node.Name, encodeClaim(a.ledger.Claim())
 	response, err := peerpb.NewGossipServiceClient(connection).Exchange(ctx, request)
+	if status.Code(err) == codes.FailedPrecondition {
+		a.config.Maps.DetectForeignNode(ctx, a.config.Pool, node.Address)
+	}
 	if err != nil {
 		return nil, err
 	}
+	a.config.Maps.ForgetForeignNode(node.Address)
 	return response, a.checkProtocol(response.Recipient)
 }
 

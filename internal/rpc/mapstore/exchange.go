@@ -56,7 +56,7 @@ func (s *Store) GetRoutingMap(
 		known = routing.Version{}
 	}
 	update := s.buildUpdate(security.IdentifyCaller(ctx), known, request.GetKnownVisibilityId())
-	update.NodeName = s.config.NodeName
+	update.NodeName, update.ForeignRegionIds = s.config.NodeName, s.listForeignNodes()
 	return update, nil
 }
 

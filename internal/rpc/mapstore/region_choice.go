@@ -40,8 +40,9 @@ const (
 //
 //  1. RegionID is set, and an endpoint belongs to it.
 //  2. A majority of the endpoints belong to one region. A node with several addresses counts once.
-//  3. The endpoints that answer belong to one region, or the cached region is among theirs. Most
-//     nodes that answer belong to it too, counting a sample of those that the maps list. To replace
+//  3. The endpoints that answer belong to one region, or the cached region is among theirs. A silent
+//     endpoint belongs to the foreign region, if any, that an answering node saw there last. Most
+//     nodes that answer belong to the region too, counting a sample of those that the maps list. To replace
 //     the cached region, it must also run at most of the endpoints and its sampled addresses.
 //  4. No node contradicts the cached map.
 //
@@ -239,7 +240,9 @@ func (r *runningSearch) describeFailure(contextErr error) error {
 	if omittedCount := len(failures) - maxListedCount; omittedCount > 0 {
 		failures = append(failures[:maxListedCount], fmt.Errorf("and %d more endpoints", omittedCount))
 	}
-	if cachedID := r.getCachedID(); len(r.tally.nodes) > 1 || cachedID != "" && r.tally.hasOtherRegion(cachedID) {
+	cachedID := r.getCachedID()
+	if len(r.tally.nodes) > 1 || len(r.tally.listSilentEndpoints()) > 0 ||
+		cachedID != "" && r.tally.hasOtherRegion(cachedID) {
 		return errors.Join(r.tally.describeAmbiguity(cachedID), errors.Join(failures...))
 	}
 	return fmt.Errorf("no endpoint supplied the routing map: %w",
@@ -271,6 +274,11 @@ func (r *runningSearch) recordAnswer(answer mapAnswer) error {
 	if err == nil {
 		node := nodeIdentity{regionID, cmp.Or(answer.update.NodeName, answer.address)}
 		r.tally.addAnswer(answer.address, node, r.isEndpoint[answer.address])
+		for address, foreignID := range answer.update.ForeignRegionIds {
+			if r.isEndpoint[address] && r.RegionID == "" {
+				r.tally.lastSeenIDs[address] = foreignID
+			}
+		}
 	} else if r.isEndpoint[answer.address] {
 		r.failures[answer.address] = err
 	}
@@ -317,7 +325,7 @@ func (r *runningSearch) startRequests(ctx context.Context, address string, retri
 	r.requests.Go(func() {
 		for {
 			answer := mapAnswer{address: address, knownID: request.KnownRegionId}
-			answer.update, answer.err = r.requestMap(ctx, address, request)
+			answer.update, answer.err = requestMap(ctx, r.Pool, address, request)
 			if deadline, _ := ctx.Deadline(); answer.err != nil && (ctx.Err() != nil || time.Until(deadline) <= 0) {
 				return // An earlier failure names the cause.
 			}
@@ -332,10 +340,10 @@ func (r *runningSearch) startRequests(ctx context.Context, address string, retri
 	})
 }
 
-func (s RegionSearch) requestMap(
-	ctx context.Context, address string, request *cellindexv1.GetRoutingMapRequest,
+func requestMap(
+	ctx context.Context, pool *transport.Pool, address string, request *cellindexv1.GetRoutingMapRequest,
 ) (*cellindexv1.RoutingMapUpdate, error) {
-	connection, err := s.Pool.GetAndRedial(address)
+	connection, err := pool.GetAndRedial(address)
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,9 @@ type regionTally struct {
 	// endpoints and nodes hold the addresses that have answered, by region ID. nodes includes endpoints.
 	endpoints, nodes map[string][]string
 	identities       map[nodeIdentity]bool
+	// lastSeenIDs has the foreign region that an answering node last saw at an endpoint.
+	lastSeenIDs map[string]string
+	hasAnswered map[string]bool
 }
 
 func newRegionTally(endpointCount int) *regionTally {
@@ -36,10 +39,13 @@ func newRegionTally(endpointCount int) *regionTally {
 		endpoints:     make(map[string][]string),
 		nodes:         make(map[string][]string),
 		identities:    make(map[nodeIdentity]bool),
+		lastSeenIDs:   make(map[string]string),
+		hasAnswered:   make(map[string]bool),
 	}
 }
 
 func (t *regionTally) addAnswer(address string, node nodeIdentity, isEndpoint bool) {
+	t.hasAnswered[address] = true
 	wasEndpoint, hasAnswered := t.identities[node]
 	t.identities[node] = wasEndpoint || isEndpoint
 	if !hasAnswered {
@@ -66,12 +72,25 @@ func (t *regionTally) findMajority() (regionID string) {
 // findUncontested returns the region of the endpoints that have answered, or that of the cache if they differ.
 // It returns "" unless most of all nodes that have answered belong to that region.
 func (t *regionTally) findUncontested(cachedID string) (regionID string) {
+	regions := t.listSilentEndpoints()
+	maps.Copy(regions, t.endpoints)
 	for regionID := range t.endpoints {
-		if (len(t.endpoints) == 1 || regionID == cachedID) && 2*len(t.nodes[regionID]) > len(t.identities) {
+		if (len(regions) == 1 || regionID == cachedID) && 2*len(t.nodes[regionID]) > len(t.identities) {
 			return regionID
 		}
 	}
 	return ""
+}
+
+// listSilentEndpoints returns, by region ID, the endpoints without an answer at which that region was last seen.
+func (t *regionTally) listSilentEndpoints() map[string][]string {
+	addresses := make(map[string][]string)
+	for address, regionID := range t.lastSeenIDs {
+		if !t.hasAnswered[address] {
+			addresses[regionID] = append(addresses[regionID], address)
+		}
+	}
+	return addresses
 }
 
 // hasOtherRegion reports whether a node has answered for another region than regionID.
@@ -86,13 +105,22 @@ func (t *regionTally) describeAmbiguity(cachedID string) error {
 		regions = append(regions, fmt.Sprintf("region %q is that of the cached map and answers nowhere", cachedID))
 	}
 	for _, regionID := range slices.Sorted(maps.Keys(t.nodes)) {
-		addresses := slices.Sorted(slices.Values(t.nodes[regionID]))
-		if len(addresses) > maxListedCount {
-			addresses = append(addresses[:maxListedCount], "...")
-		}
 		regions = append(regions, fmt.Sprintf("region %q has %d of %d endpoints and answers at %s",
-			regionID, len(t.endpoints[regionID]), t.endpointCount, strings.Join(addresses, ", ")))
+			regionID, len(t.endpoints[regionID]), t.endpointCount, formatAddresses(t.nodes[regionID])))
+	}
+	silentEndpoints := t.listSilentEndpoints()
+	for _, regionID := range slices.Sorted(maps.Keys(silentEndpoints)) {
+		regions = append(regions, fmt.Sprintf("region %q was last seen at %s",
+			regionID, formatAddresses(silentEndpoints[regionID])))
 	}
 	return fmt.Errorf("%w: %s. Stop the nodes of the other region, correct the endpoints, or pin the region ID",
 		ErrAmbiguousRegion, strings.Join(regions, "; "))
+}
+
+func formatAddresses(addresses []string) string {
+	addresses = slices.Sorted(slices.Values(addresses))
+	if len(addresses) > maxListedCount {
+		addresses = append(addresses[:maxListedCount], "...")
+	}
+	return strings.Join(addresses, ", ")
 }

@@ -28,8 +28,9 @@ const maxDeltaCount = 256
 type Config struct {
 	// File persists the map. If it is nil, the map is kept in memory only.
 	File File
-	// NodeName is set on a node.
-	NodeName string
+	// NodeName and ForeignNodesFile are set on a node.
+	NodeName         string
+	ForeignNodesFile File
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -40,6 +41,8 @@ type Store struct {
 
 	config  Config
 	current atomic.Pointer[state]
+	// foreignNodes points to an immutable map.
+	foreignNodes atomic.Pointer[foreignRegionIDs]
 	// updateMutex serializes changes of current. It is not held during I/O.
 	updateMutex sync.Mutex
 	// saveSlot serializes file writes. Waiting for a mutex behind a stalled
@@ -78,6 +81,7 @@ func Open(config Config) *Store {
 		config.Logger.Warn("ignoring unreadable routing map", "error", err)
 	}
 	store.current.Store(newState(routingMap, nil))
+	store.loadForeignNodes()
 	return store
 }
 
