@@ -31,6 +31,13 @@ type delivery struct {
 	stream              *transport.Stream
 	sendTime            time.Duration
 	isLeader, isProxied bool
+	// isInDebt marks a hedge that has added to readRouting.hedgeDebt.
+	isInDebt bool
+}
+
+// getDeliveryID returns the Call.id of a delivery.
+func (a *attempt) getDeliveryID(deliveryIndex int) uint64 {
+	return a.id*maxDeliveryCount + uint64(deliveryIndex)
 }
 
 func (a *attempt) wasSentTo(m *member) bool {
@@ -97,6 +104,9 @@ func (s *session) deliverLocked(c *call, recipient *member) error {
 		}
 	}
 	recipient.load.pendingCost += c.getCost()
+	if c.isObjectRead {
+		recipient.load.startTiming(c.getDeliveryID(c.deliveryCount), s.now)
+	}
 	c.deliveries[c.deliveryCount] = sent
 	c.deliveryCount++
 	return nil
@@ -116,7 +126,7 @@ func (s *session) sendMessageLocked(recipient *member, message *callpb.Call) err
 func (s *session) buildMessageLocked(c *call, isForLeader bool) *callpb.Call {
 	message := &s.message
 	*message = callpb.Call{
-		Id:                  c.id*maxDeliveryCount + uint64(c.deliveryCount),
+		Id:                  c.getDeliveryID(c.deliveryCount),
 		Cell:                uint32(s.cell),
 		Request:             c.request,
 		TimeoutMilliseconds: uint32((c.expiryTime - s.now).Milliseconds()) + 1,
@@ -146,8 +156,11 @@ func (s *session) endAttemptLocked(c *call) {
 	if c.flow != nil {
 		s.queued.Release(c.flow)
 	}
-	for _, sent := range c.deliveries[:c.deliveryCount] {
+	for i, sent := range c.deliveries[:c.deliveryCount] {
 		sent.member.load.pendingCost -= c.getCost()
+		if sent.isProxied {
+			sent.member.load.endTiming(c.getDeliveryID(i), s.now) // The proxy may have lost it.
+		}
 	}
 	c.attempt = attempt{}
 }

@@ -29,7 +29,7 @@ type Client struct {
 	pings       pingTable
 	counters    counters
 	latency     recentLatency
-	hedges      hedgePolicy
+	readLatency recentLatency
 	bulk        bulkConnections
 	changeWaits changeWaits
 	// callCount is the sum of callTable.publishedLength over the sessions.

@@ -201,6 +201,6 @@ func TestClient_DrawsNoReplicaThatItHasDisconnected(t *testing.T) {
 		followers[1].stream.Close()
 		hedged := &call{attempt: attempt{deliveryCount: 1}}
 		hedged.deliveries[0].member = s.search.leader.member
-		require.Nil(t, s.drawReplicaLocked(hedged))
+		require.Nil(t, s.drawReplicaLocked(hedged, unlimitedLatency))
 	})
 }

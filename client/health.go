@@ -13,8 +13,6 @@ type connectionHealth int
 
 const (
 	healthy connectionHealth = iota
-	// late means that a new read would need a hedge. Reads prefer other replicas.
-	late
 	// silent means that no load of the region explains the wait. The node gets no call that another could take.
 	silent
 	// unreachable means that a ping has been lost too. A route to the leader gives way to one through a follower.
@@ -44,8 +42,6 @@ func (c *Client) checkHealth(stream *transport.Stream) connectionHealth {
 		return unreachable
 	case silence >= c.latency.getSilenceTimeout():
 		return silent
-	case c.hedges.isLate(silence):
-		return late
 	}
 	return healthy
 }

@@ -1,43 +1,34 @@
 package client
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 const (
 	// A read is hedged after latencyToHedgeRatio times the mean latency of the client's reads.
 	latencyToHedgeRatio = 3
 	minHedgeDelay       = 5 * time.Millisecond
-	// Each answered read repays 1 of the debt, to which a hedge adds hedgeCost.
+	// A hedge adds hedgeCost to the debt of its cell, and each answered read repays 1.
 	hedgeCost    = 20
 	maxHedgeDebt = 32 * hedgeCost
 )
 
-// hedgePolicy decides when a client sends a slow read to a further replica. It is safe for concurrent use.
-type hedgePolicy struct {
-	readLatency recentLatency
-	debt        atomic.Int64
+func (c *Client) getHedgeDelay() time.Duration {
+	return max(latencyToHedgeRatio*c.readLatency.getMean(), minHedgeDelay)
 }
 
-func (p *hedgePolicy) getDelay() time.Duration {
-	return max(latencyToHedgeRatio*p.readLatency.getMean(), minHedgeDelay)
-}
-
-// isLate reports whether a node that has owed an answer for waitDuration would hold a new read until its hedge.
-func (p *hedgePolicy) isLate(waitDuration time.Duration) bool { return waitDuration > 2*p.getDelay() }
-
-func (p *hedgePolicy) recordRead(latency time.Duration) {
+// recordReadLatencyLocked takes the latency of the delivery that has answered a read.
+func (s *session) recordReadLatencyLocked(latency time.Duration, isInDebt bool) {
+	hedgeDelay, repayment := s.client.getHedgeDelay(), 1
 	// The limit keeps the reads that need a hedge from postponing it.
-	p.readLatency.add(min(latency, 2*p.getDelay()))
-	if p.debt.Load() > 0 {
-		p.debt.Add(-1)
+	s.client.readLatency.add(min(latency, 2*hedgeDelay))
+	// A prompt answer shows that the hedge has added to no overload.
+	if isInDebt && latency <= hedgeDelay {
+		repayment = hedgeCost
 	}
+	s.reads.hedgeDebt = max(s.reads.hedgeDebt-repayment, 0)
 }
 
-func (p *hedgePolicy) hasBudget() bool { return p.debt.Load() < maxHedgeDebt }
-
-// hedgeLocked sends a read that is queued or in flight to a further replica, if one is available.
+// hedgeLocked sends a read that is queued or in flight to a further replica: the leader, or a follower
+// that is expected to answer in a fraction of the time for which the read has waited.
 func (s *session) hedgeLocked(c *call) {
 	waitDuration := s.now - c.stateTime
 	c.hedgeTime = s.now + waitDuration
@@ -45,15 +36,14 @@ func (s *session) hedgeLocked(c *call) {
 		s.bypassQueueLocked(c)
 		return
 	}
-	// The budget and the throttle limit an overload. They must not leave a read with a follower until it fails.
-	isStuck := !c.deliveries[0].isLeader && waitDuration > (c.expiryTime-c.startTime)/3
-	isAffordable := isStuck || s.client.hedges.hasBudget() && !s.throttle.isThrottled(c.account)
-	if c.deliveryCount == maxDeliveryCount || !isAffordable {
+	// The budget limits an overload. It must not leave a read with a slow replica until it fails.
+	isStuck := waitDuration > (c.expiryTime-c.startTime)/3
+	if c.deliveryCount == maxDeliveryCount || !isStuck && s.reads.hedgeDebt >= maxHedgeDebt {
 		return
 	}
-	recipient := s.drawReplicaLocked(c)
-	if route := s.search.leader; isStuck && route != nil && !c.wasSentTo(route.member) &&
-		!s.isLateLocked(route.member) {
+	recipient, route := s.drawReplicaLocked(c, waitDuration/slowFactor), s.search.leader
+	if isStuck && route != nil && !c.wasSentTo(route.member) &&
+		s.estimateLatencyLocked(route.member) <= waitDuration/slowFactor {
 		recipient = route.member // The read may expire before its next hedge.
 	}
 	if recipient == nil {
@@ -62,7 +52,8 @@ func (s *session) hedgeLocked(c *call) {
 	if err := s.deliverLocked(c, recipient); err == nil {
 		s.client.counters.hedges.Add(1)
 		if !isStuck {
-			s.client.hedges.debt.Add(hedgeCost)
+			s.reads.hedgeDebt += hedgeCost
+			c.deliveries[c.deliveryCount-1].isInDebt = true
 		}
 	}
 }
@@ -83,7 +74,7 @@ func (s *session) bypassQueueLocked(c *call) {
 		s.throttle.isThrottled(c.account) {
 		return
 	}
-	if follower := s.drawReplicaLocked(c); follower != nil {
+	if follower := s.drawReplicaLocked(c, unlimitedLatency); follower != nil {
 		s.withdrawLocked(c)
 		s.startAttemptLocked(c, nil, follower)
 	}

@@ -276,7 +276,7 @@ func (l *leaderSearch) sendProbe(m *member, probe *callpb.Call) {
 }
 
 func (l *leaderSearch) disconnectMember(m *member, cause error) {
-	m.stream, m.state, l.failure = nil, nil, cause
+	m.stream, m.state, m.load.timedID, l.failure = nil, nil, 0, cause
 	l.resumeRounds(m)
 }
 

@@ -130,7 +130,7 @@ func TestClient_DoesNotReportAReadThatItHasHedgedToTheLeader(t *testing.T) {
 		region.updateState(func() { nodes[1].replyDelay, nodes[2].replyDelay = time.Second, time.Second })
 		for range readCount {
 			requireGet(t, c, account, 1)
-			time.Sleep(loadSampleLifetime + time.Millisecond)
+			time.Sleep(maxLatencyLifetime + time.Second)
 		}
 		require.NotZero(t, c.Stats().Hedges)
 		requirePut(t, c, account, 2)

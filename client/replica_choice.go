@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,25 +11,40 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
+// This file chooses the replica of a read, by one estimate of each replica's latency:
+//
+//  1. A read goes to its preferred replica, unless another is much faster.
+//  2. Otherwise, and if it prefers none, a replica is drawn by its expected wait.
+//  3. A delayed follower gets it only if the leader is much slower. The leader's calls may be waiting
+//     for that follower, which is then just as slow as the leader, and which each read would slow further.
+//
+// See journal/replica-choice.md.
+
 const (
-	// hotReportLifetime is how long a replica counts as hot, and keeps its proxy, without a further reply.
-	hotReportLifetime = 5 * time.Second
-	// A cell also counts as hot while this client alone has over hotCallCount calls in flight, and more than
+	// A cell is busy while this client alone has over hotCallCount calls in flight, and more than
 	// one per minCallInterval of the round trip. The network alone keeps that many in flight.
 	hotCallCount    = 64
 	minCallInterval = 8 * time.Microsecond
-	// loadSampleLifetime lets a replica that was slow, and so gets few reads, regain its share.
-	loadSampleLifetime = 2 * time.Second
+	// A replica is much faster than one whose latency exceeds slowFactor times its own, plus a margin. The leader's
+	// is the larger, because a read on a follower costs more CPU time.
+	slowFactor     = 2
+	followerMargin = 5 * time.Millisecond
+	leaderMargin   = 15 * time.Millisecond
+	// maxUndelayedLatency is also the delay from which a busy replica reports that it is hot.
+	maxUndelayedLatency = 40 * time.Millisecond
+	unlimitedLatency    = time.Duration(math.MaxInt64)
 	// mutationCost is about the CPU time of a mutation on its leader, in GETs. See journal/saturated-cell.md.
 	mutationCost = 8
 	// maxFollowerFailureCount failures leave a read to the leader.
 	maxFollowerFailureCount = 2
 )
 
-// readRouting is the part of a session that tells the leader about the reads of its followers.
+// readRouting is the part of a session that accounts for the reads of its followers.
 type readRouting struct {
 	// unreportedCount is the next value of Call.follower_read_count.
 	unreportedCount uint32
+	// hedgeDebt limits the hedges of this cell.
+	hedgeDebt int
 }
 
 // isSampleDueLocked reports whether leader must get the next read, even if that needs a hedge. Its
@@ -40,37 +56,6 @@ func (s *session) isSampleDueLocked(leader *member) bool {
 func (r *readRouting) takeUnreportedCount() (count uint32) {
 	count, r.unreportedCount = r.unreportedCount, 0
 	return count
-}
-
-// replicaLoad is what one client observes of a replica's speed.
-type replicaLoad struct {
-	// pendingCost is the sum of call.getCost over the calls in flight.
-	pendingCost int
-	// latency is a moving average over reads, of which the latest ended at sampleTime.
-	latency, sampleTime time.Duration
-	// hotEndTime is when the replica's report that it is hot expires.
-	hotEndTime time.Duration
-}
-
-func (l *replicaLoad) isHot(now time.Duration) bool { return now < l.hotEndTime }
-
-func (l *replicaLoad) recordReply(reply *callpb.Reply, now time.Duration) {
-	l.hotEndTime = 0
-	if reply.Hot {
-		l.hotEndTime = now + hotReportLifetime
-	}
-}
-
-func (l *replicaLoad) getLatency(defaultLatency, now time.Duration) time.Duration {
-	if l.sampleTime == 0 || now-l.sampleTime > loadSampleLifetime {
-		return defaultLatency
-	}
-	return l.latency
-}
-
-func (l *replicaLoad) addSample(sample, now time.Duration) {
-	latency := l.getLatency(sample, now)
-	l.latency, l.sampleTime = latency+(sample-latency)/4, now
 }
 
 func (c *call) getCost() int {
@@ -90,6 +75,11 @@ func (s *session) isBusyLocked() bool {
 	return len(s.inFlight) > max(hotCallCount, explainedCount)
 }
 
+// getMuchLowerLatency returns the highest latency of a follower that is much faster than the leader.
+func getMuchLowerLatency(leaderLatency time.Duration) time.Duration {
+	return (leaderLatency - leaderMargin) / slowFactor
+}
+
 // chooseReplicaLocked returns the first recipient of a call. The session must have a leader.
 func (s *session) chooseReplicaLocked(c *call) *member {
 	leader := s.search.leader.member
@@ -97,34 +87,29 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 		return leader
 	}
 	// The leader resolves any failure but its own overload.
-	isHot := leader.load.isHot(s.now) || s.isBusyLocked() || s.client.config.FollowerReads
 	isNew := c.attemptCount == 0 || c.failure.GetReason() == cellindexv1.Error_OVERLOADED
-	mayLeaveLeader := (isHot || s.client.config.Zone != "") && isNew &&
+	isSpread := leader.load.isHot(s.now) || s.isBusyLocked() || s.client.config.FollowerReads
+	mayPreferFollower := (isSpread || s.client.config.Zone != "") && isNew &&
 		s.reads.unreportedCount < callpb.MaxFollowerReadCount && !s.limits.wasRefused(c, s.now)
-	if mayLeaveLeader && !isHot {
-		if inZone := s.findZoneReplicaLocked(leader); inZone != nil {
+	leaderLatency := s.estimateLatencyLocked(leader)
+	maxFollowerLatency := getMuchLowerLatency(leaderLatency)
+	if mayPreferFollower && isSpread {
+		maxFollowerLatency = max(maxFollowerLatency, maxUndelayedLatency)
+	} else if mayPreferFollower {
+		maxZoneLatency := min(slowFactor*leaderLatency+followerMargin, maxUndelayedLatency)
+		if inZone := s.findZoneReplicaLocked(leader, maxZoneLatency); inZone != nil {
 			return inZone
 		}
 	}
-	isSpread := mayLeaveLeader && isHot
-	if !isSpread && !s.isLateLocked(leader) {
+	if maxFollowerLatency <= 0 {
 		return leader
 	}
-	if drawn := s.drawReplicaLocked(c); drawn != nil && (isSpread || !s.isLateLocked(drawn)) {
-		return drawn
-	}
-	return leader
-}
-
-// isLateLocked reports whether a new read would need a hedge, because m owes an answer or its link is full.
-func (s *session) isLateLocked(m *member) bool {
-	return s.client.checkHealth(m.stream) >= late ||
-		s.search.isLeader(m) && s.client.hedges.isLate(s.search.leader.window.getDelay(s.now))
+	return cmp.Or(s.drawReplicaLocked(c, maxFollowerLatency), leader)
 }
 
 // drawReplicaLocked returns a replica that does not have the read c yet, or nil. The probability of each
 // is inverse to its expected wait. If all clients took the best one, they would overload each in turn.
-func (s *session) drawReplicaLocked(c *call) (drawn *member) {
+func (s *session) drawReplicaLocked(c *call, maxFollowerLatency time.Duration) (drawn *member) {
 	// The refresh precedes the draw, because it can disconnect a member.
 	if slices.ContainsFunc(s.search.members, func(m *member) bool { return !s.search.mayRead(m) }) {
 		s.search.refreshMembers(s.now)
@@ -134,11 +119,11 @@ func (s *session) drawReplicaLocked(c *call) (drawn *member) {
 		if !s.search.mayRead(m) || c.wasSentTo(m) {
 			continue
 		}
-		latency := max(m.load.getLatency(s.client.hedges.readLatency.getMean(), s.now), time.Microsecond)
-		weight := s.getZoneWeightLocked(m) / (float64(1+m.load.pendingCost) * latency.Seconds())
-		if s.isLateLocked(m) {
-			weight *= lateReplicaWeight
+		latency := max(s.estimateLatencyLocked(m), time.Microsecond)
+		if latency > maxFollowerLatency && !s.search.isLeader(m) {
+			continue
 		}
+		weight := s.getZoneWeightLocked(m) / (float64(1+m.load.pendingCost) * latency.Seconds())
 		totalWeight += weight
 		if rand.Float64()*totalWeight <= weight {
 			drawn = m
@@ -147,18 +132,27 @@ func (s *session) drawReplicaLocked(c *call) (drawn *member) {
 	return drawn
 }
 
-// lateReplicaWeight makes a late replica the last resort.
-const lateReplicaWeight = 1e-9
-
-// recordReadLocked measures the replicas of a read, whose delivery with answerIndex was answered.
-func (s *session) recordReadLocked(c *call, answerIndex int) {
-	for _, overtaken := range c.deliveries[:answerIndex] {
-		// Its latency is unknown, and may be infinite.
-		overtaken.member.load.addSample(4*(s.now-overtaken.sendTime), s.now)
+// moveRefusedReadLocked repeats a read that the leader has refused at a follower which is much faster, and reports
+// whether there is one. The cell then has capacity for the read's account, which must not be throttled.
+func (s *session) moveRefusedReadLocked(c *call, leader *member) (isMoved bool) {
+	if !c.mayUseFollower() || c.attemptCount > 1 {
+		return false
 	}
+	follower := s.drawReplicaLocked(c, getMuchLowerLatency(s.estimateLatencyLocked(leader)))
+	if follower == nil {
+		return false
+	}
+	flow := c.flow
+	c.flow = nil
+	s.endAttemptLocked(c)
+	s.startAttemptLocked(c, flow, follower)
+	return true
+}
+
+// recordReadLocked counts a read whose delivery with answerIndex was answered.
+func (s *session) recordReadLocked(c *call, answerIndex int) {
 	answered := c.deliveries[answerIndex]
-	answered.member.load.addSample(s.now-answered.sendTime, s.now)
-	s.client.hedges.recordRead(s.now - answered.sendTime)
+	s.recordReadLatencyLocked(s.now-answered.sendTime, answered.isInDebt)
 	if !answered.isLeader {
 		s.client.counters.followerReads.Add(1)
 	} else if route := s.search.leader; route != nil {

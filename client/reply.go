@@ -34,8 +34,10 @@ func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Repl
 			route.window.recordArrival(reply.Id, s.now)
 		}
 	case reply.Voter != nil:
+		s.endTimingLocked(reply)
 		s.handleUncheckedReplyLocked(reply)
 	default:
+		s.endTimingLocked(reply)
 		s.handleAttemptReplyLocked(reply)
 	}
 }
@@ -55,6 +57,10 @@ func (s *session) handleAttemptReplyLocked(reply *callpb.Reply) {
 		sent.member.load.recordReply(reply, s.now)
 		sent.member.checks.recordSaturation(reply, s.now)
 	}
+	isRefused := reply.Error.GetReason() == cellindexv1.Error_OVERLOADED && c.isObjectRead && !reply.ProxyFailed
+	if isRefused {
+		sent.member.load.addSample(max(s.now-sent.sendTime, refusalLatency), s.now)
+	}
 	s.updateProxyLocked(sent, reply)
 	s.checkBacklogLocked(sent, reply)
 	if isResult && c.isObjectRead {
@@ -67,6 +73,7 @@ func (s *session) handleAttemptReplyLocked(reply *callpb.Reply) {
 	case !isResult && deliveryIndex > 0:
 	case sent.isProxied && reply.ProxyFailed:
 		s.repeatAttemptLocked(c)
+	case sent.isLeader && isRefused && s.moveRefusedReadLocked(c, sent.member):
 	case sent.isLeader:
 		c.learnRoute(s.client.routes, reply, s.now)
 		s.handleResultLocked(c, reply)

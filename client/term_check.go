@@ -142,7 +142,7 @@ func (s *session) isSaturatedLocked(m *member) bool { return s.now < m.checks.sa
 // mayCheckLocked reports whether m is likely to confirm a read before that would be hedged.
 func (s *session) mayCheckLocked(m *member) bool {
 	return !s.search.isLeader(m) && s.search.mayRead(m) && s.now >= m.checks.retryTime &&
-		m.checks.getWaitDuration(s.now) <= s.client.hedges.getDelay()
+		m.checks.getWaitDuration(s.now) <= s.client.getHedgeDelay()
 }
 
 // chooseCheckersLocked returns the fastest members that complete the leader's majority, or fewer.
@@ -195,7 +195,7 @@ func (s *session) handleCheckAnswerLocked(stream *transport.Stream, reply *callp
 	if m == nil || round > m.checks.sentRound || m.checks.unansweredCount == 0 {
 		return
 	}
-	isSlow := min(m.checks.getWaitDuration(s.now), m.checks.roundTrip) > s.client.hedges.getDelay()
+	isSlow := min(m.checks.getWaitDuration(s.now), m.checks.roundTrip) > s.client.getHedgeDelay()
 	m.checks.recordAnswer(round, reply.Voter, s.now)
 	m.checks.recordSaturation(reply, s.now)
 	if reply.Voter == nil || isSlow {
@@ -210,7 +210,7 @@ func (s *session) handleCheckAnswerLocked(stream *transport.Stream, reply *callp
 // excludeCheckerLocked also ranks m behind the other voters. A sparse client would otherwise try it for every read.
 func (s *session) excludeCheckerLocked(m *member) {
 	m.checks.retryTime = s.now + refreshInterval
-	m.checks.roundTrip = max(m.checks.roundTrip, s.client.hedges.getDelay())
+	m.checks.roundTrip = max(m.checks.roundTrip, s.client.getHedgeDelay())
 }
 
 // handleUncheckedReplyLocked takes a result that the leader has not confirmed.
@@ -257,7 +257,7 @@ func (s *session) reviewReplyLocked(held *heldReply) (isSettled bool) {
 			return false
 		}
 		s.askRemainingVotersLocked(c)
-		held.hasAskedAll, held.dueTime = true, s.now+s.client.hedges.getDelay()
+		held.hasAskedAll, held.dueTime = true, s.now+s.client.getHedgeDelay()
 	}
 	if pendingCount, _ := s.countPendingChecksLocked(c); pendingCount >= missingCount && s.now < held.dueTime {
 		return false
@@ -290,7 +290,7 @@ func (s *session) countPendingChecksLocked(c *call) (count int, lateTime time.Du
 		link := &m.checks
 		if m.stream != nil && link.answeredRound < c.firstCheckRound && c.firstCheckRound <= link.sentRound {
 			count++
-			lateTime = min(lateTime, c.stateTime+min(link.roundTrip*3/2+checkJitter, s.client.hedges.getDelay()))
+			lateTime = min(lateTime, c.stateTime+min(link.roundTrip*3/2+checkJitter, s.client.getHedgeDelay()))
 		}
 	}
 	return count, lateTime

@@ -83,7 +83,7 @@ func (s *session) checkCallLocked(c *call) {
 // scheduleFirstCheckLocked follows the start of an attempt.
 func (s *session) scheduleFirstCheckLocked(c *call) {
 	if c.mayUseFollower() {
-		c.hedgeTime = s.now + s.client.hedges.getDelay()
+		c.hedgeTime = s.now + s.client.getHedgeDelay()
 	}
 	if c.mayUseFollower() || c.deliveries[0].isProxied {
 		s.scheduleCheckLocked(c)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vokara/cellindex/internal/base/routing"
 )
@@ -11,9 +12,6 @@ const (
 	maxZoneSize = 63
 	// zoneWeight favours the replicas of Config.Zone in a draw. They yield once their wait is that many times longer.
 	zoneWeight = 4
-	// A replica of Config.Zone gets no reads while its latency exceeds maxZoneLatencyRatio times the leader's,
-	// plus minHedgeDelay. It is tried again after loadSampleLifetime.
-	maxZoneLatencyRatio = 2
 )
 
 // zoneReplicas caches which replicas of a cell are in Config.Zone.
@@ -43,19 +41,17 @@ func (s *session) getZoneWeightLocked(m *member) float64 {
 	return 1
 }
 
-// findZoneReplicaLocked returns a replica in Config.Zone that should answer a read about as fast as leader, or nil.
-func (s *session) findZoneReplicaLocked(leader *member) *member {
+// findZoneReplicaLocked returns a follower in Config.Zone that should answer a read within maxLatency, or nil.
+func (s *session) findZoneReplicaLocked(leader *member, maxLatency time.Duration) *member {
 	addresses := s.listZoneAddressesLocked()
 	if len(addresses) == 0 || slices.Contains(addresses, leader.address) {
 		return nil
 	}
-	meanLatency := s.client.hedges.readLatency.getMean()
-	maxLatency := maxZoneLatencyRatio*leader.load.getLatency(meanLatency, s.now) + minHedgeDelay
 	isKnown := false
 	for _, m := range s.search.members {
 		if s.search.mayRead(m) && slices.Contains(addresses, m.address) {
 			isKnown = true
-			if !m.load.isHot(s.now) && !s.isLateLocked(m) && m.load.getLatency(0, s.now) <= maxLatency {
+			if !m.load.isHot(s.now) && s.estimateLatencyLocked(m) <= maxLatency {
 				return m
 			}
 		}

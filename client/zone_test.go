@@ -3,14 +3,10 @@ package client
 import (
 	"log/slog"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // zoneReadCount is ten periods of the reads that represent the others at the leader.
@@ -124,45 +120,5 @@ func TestClient_HasConnectivityWhileAnyCellHasAReachableMajority(t *testing.T) {
 
 		region.updateState(func() { region.cells[2].nodes[1].silent = true })
 		require.Error(t, c.CheckConnectivity(t.Context()))
-	})
-}
-
-func TestKnownIssueSlowReplicaOfTheZoneHoldsReadsWheneverItsSampleExpires(t *testing.T) {
-	const slowReplyDelay, burstSize = time.Second, 2 * maxHedgeDebt / hedgeCost
-	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
-		c, account := connectAndWrite(t, region, Config{Zone: "zone-2"})
-		countReadsByNode(t, region, c, account)
-		region.updateState(func() { region.cells[1].nodes[1].replyDelay = slowReplyDelay })
-		var slowCount atomic.Int64
-		for range 3 {
-			time.Sleep(2 * loadSampleLifetime)
-			slowCount.Store(0)
-			var reads sync.WaitGroup
-			for range burstSize {
-				reads.Go(func() {
-					startTime := time.Now()
-					if requireGet(t, c, account, 1); time.Since(startTime) >= slowReplyDelay {
-						slowCount.Add(1)
-					}
-				})
-			}
-			reads.Wait()
-		}
-		knownissue.ExpectFailure(t, "slow-follower-holds-reads", slowCount.Load() > 0)
-	})
-}
-
-// A leader also reports that it is hot while its calls only wait for a slow follower.
-func TestKnownIssueHotLeaderSendsReadsToTheFollowerThatItWaitsFor(t *testing.T) {
-	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
-		c, account := connectAndWrite(t, region, Config{})
-		nodes := region.cells[1].nodes
-		nodes[2].server.Stop()
-		region.updateState(func() {
-			nodes[0].hot = true
-			nodes[0].replyDelay, nodes[1].replyDelay = 50*time.Millisecond, 50*time.Millisecond
-		})
-		followerReadCount := countReadsByNode(t, region, c, account)[1]
-		knownissue.ExpectFailure(t, "starved-follower-outage", followerReadCount > zoneReadCount/10)
 	})
 }

@@ -26,7 +26,8 @@ The entries on single bugs have [their own index](bugs/README.md).
 | [interfaces](interfaces.md) | The cost of every call through every interface | The gap of unbounded scans, by [long-scans](long-scans.md) |
 | [read-confirmation](read-confirmation.md) | Confirming reads from the client | **Entirely,** by [request-path](request-path.md), and then by [quorum-reads](quorum-reads.md) |
 | [congestion](congestion.md) | Pacing the frames to a congested node | **Entirely,** by [request-path](request-path.md), and then by [proxies](proxies.md) |
-| [client-zone](client-zone.md) | A client prefers its zone; a router's readiness | |
+| [client-zone](client-zone.md) | A client prefers its zone; a router's readiness | When it leaves the zone, by [replica-choice](replica-choice.md) |
+| [replica-choice](replica-choice.md) | Choosing the replica of a read, and its hedge, by one estimate of latency | |
 | [method-table](method-table.md) | One table of API methods, and generated forwarding code | |
 | [region-choice](region-choice.md) | Which region a list of endpoints means | |
 | [cpu-budget](cpu-budget.md) | A CPU budget per stage, and the benchmarks that check it | |
