@@ -197,14 +197,14 @@ func (d *Directory) BindRegion(ctx context.Context, regionID string) error {
 	return d.writeIdentity(next)
 }
 
-// hasFormatOf reports whether the releases before protocol refuse the directory.
-func (d *Directory) hasFormatOf(protocol uint32) bool {
+// HasFormatOf reports whether the releases before protocol refuse the directory.
+func (d *Directory) HasFormatOf(protocol uint32) bool {
 	return d.identity.Load().FormatVersion >= peerpb.FindStoredFormats(protocol).Directory
 }
 
 // RaiseFormatVersion durably makes the releases before protocol refuse the directory. It is idempotent.
 func (d *Directory) RaiseFormatVersion(ctx context.Context, protocol uint32) error {
-	if d.hasFormatOf(protocol) {
+	if d.HasFormatOf(protocol) {
 		return nil
 	}
 	version := peerpb.FindStoredFormats(protocol).Directory

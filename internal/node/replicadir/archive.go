@@ -18,8 +18,10 @@ import (
 )
 
 // CreateFromCheckpoint fills the directory with an empty log, and hard links to the files of checkpoint.
-func (d Directory) CreateFromCheckpoint(checkpoint *storage.Checkpoint, manifest *peerpb.ReplicaManifest) error {
-	log, err := raftlog.Create(d.FS, d.joinPath(logName))
+func (d Directory) CreateFromCheckpoint(
+	checkpoint *storage.Checkpoint, journal *raftlog.Journal, manifest *peerpb.ReplicaManifest,
+) error {
+	log, err := d.createLog(journal)
 	if err != nil {
 		return err
 	}

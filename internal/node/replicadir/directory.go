@@ -49,13 +49,13 @@ type OpenOptions struct {
 func (d Directory) joinPath(name string) string { return d.FS.PathJoin(d.Path, name) }
 
 // Create creates an empty log, and takes over the closed store at adoptedStorePath unless that is empty.
-func (d Directory) Create(engine *storage.Engine, adoptedStorePath string) (*Files, error) {
+func (d Directory) Create(engine *storage.Engine, journal *raftlog.Journal, adoptedStorePath string) (*Files, error) {
 	if adoptedStorePath != "" {
 		if err := d.FS.Rename(adoptedStorePath, d.joinPath(storeName)); err != nil {
 			return nil, err
 		}
 	}
-	return d.openFiles(engine, createLog)
+	return d.openFiles(engine, func(vfs.FS, string, uint64) (*raftlog.Log, error) { return d.createLog(journal) })
 }
 
 // Open returns kv.ErrCorruption if a file is missing.
@@ -68,8 +68,8 @@ func (d Directory) Open(engine *storage.Engine, options OpenOptions) (*Files, er
 	return files, err
 }
 
-func createLog(fs vfs.FS, directory string, _ uint64) (*raftlog.Log, error) {
-	return raftlog.Create(fs, directory)
+func (d Directory) createLog(journal *raftlog.Journal) (*raftlog.Log, error) {
+	return raftlog.CreateWithOptions(d.FS, d.joinPath(logName), raftlog.OpenOptions{Journal: journal})
 }
 
 func (o OpenOptions) trimAndOpenLog(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.Log, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/storage/directio"
@@ -39,6 +40,8 @@ func OpenJournal(
 		IsEnabled: func() bool { return archiveErr == nil },
 		ListLogs:  listLogs,
 		Logger:    logger,
+
+		NeedsPreviousFormat: func() bool { return !directory.HasFormatOf(peerpb.ProtocolV6) },
 	})
 }
 
@@ -83,6 +86,8 @@ func ReadJournal(fs vfs.FS, path string) *raftlog.Journal {
 		Loop:      scheduling.NewLoop(),
 		IsEnabled: func() bool { return false },
 		Logger:    slog.New(slog.DiscardHandler),
+
+		NeedsPreviousFormat: func() bool { return true }, // Each log keeps its format.
 	})
 }
 

@@ -171,7 +171,7 @@ func (h *Host) createReplica(
 	}
 	err := directory.CreateReplica(name, func(path string) error {
 		created := replicadir.Directory{FS: directory.FS(), Path: path}
-		files, err := created.Create(h.config.Engine, storePath)
+		files, err := created.Create(h.config.Engine, h.config.Journal, storePath)
 		if err != nil {
 			return err
 		}

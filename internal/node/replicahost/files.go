@@ -41,7 +41,7 @@ func (r *hostedReplica) archiveStore(ctx context.Context, store *storage.Store) 
 	defer r.host.directorySlot.Release(1)
 	path, err := r.host.config.Directory.CreateArchive(r.name.Cell, func(path string) error {
 		archive := replicadir.Directory{FS: r.host.config.Directory.FS(), Path: path}
-		return archive.CreateFromCheckpoint(checkpoint, r.getManifest())
+		return archive.CreateFromCheckpoint(checkpoint, r.host.config.Journal, r.getManifest())
 	})
 	if err == nil {
 		r.logger.Warn("archived the store before a dispute deletes its copy of a span", "path", path)

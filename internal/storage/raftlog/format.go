@@ -14,21 +14,24 @@ import (
 
 // The format of a segment file. Fixed-size integers are little-endian.
 //
-//	segment   = header block ‖ two slot blocks ‖ record* ‖ stale bytes
+//	segment   = header block ‖ two slots ‖ record* ‖ stale bytes
 //	header    = segmentHeader ‖ CRC-32C (4)
 //	record    = salt (8) ‖ payload length (4) ‖ CRC-32C of length and payload (4) ‖ payload
-//	payload   = operation* ‖ zeros
+//	payload   = operation* ‖ zeros ‖ optional parity block
 //	operation = kind (1) ‖ four uvarints ‖ entry data
 //
 // The salt is drawn for each use of a file, so neither a record from an earlier
 // use nor the content of an entry can pass for a record.
 const (
 	segmentMagic  = 0x676f6c7466617263 // "craftlog"
-	formatVersion = 2
+	formatVersion = 3
 	// Before slotsVersion, the records directly follow the header's checksum.
-	slotsVersion     = 2
-	headerSize       = 9*8 + 4
-	recordHeaderSize = 16
+	slotsVersion = 2
+	// From parityVersion on, each write has a redundant block. See parity.go.
+	parityVersion        = 3
+	headerSize           = 9*8 + 4
+	recordChecksumOffset = 12
+	recordHeaderSize     = 16
 )
 
 // ErrNewerFormat reports a log that a later version of the program wrote.
@@ -58,8 +61,10 @@ func (h segmentHeader) getRecordsOffset() int64 {
 	if h.Version < slotsVersion {
 		return headerSize
 	}
-	return recordsOffset
+	return h.getSlotOffset(slotCount)
 }
+
+func (h segmentHeader) hasParity() bool { return h.Version >= parityVersion }
 
 func (h segmentHeader) encode() []byte {
 	encoded, _ := binary.Append(nil, binary.LittleEndian, h) // It has a fixed size.
@@ -88,10 +93,19 @@ func decodeSegmentHeader(content []byte) (header segmentHeader, err error) {
 
 // finishRecord fills in the header at the start of record.
 func finishRecord(record []byte, salt uint64) {
-	payload := record[recordHeaderSize:]
+	encodeRecordHeader(record, salt, uint32(len(record)-recordHeaderSize))
+}
+
+// encodeRecordHeader takes a record without its parity.
+func encodeRecordHeader(record []byte, salt uint64, length uint32) {
 	binary.LittleEndian.PutUint64(record, salt)
-	binary.LittleEndian.PutUint32(record[8:], uint32(len(payload)))
-	binary.LittleEndian.PutUint32(record[12:], crc32.Update(ComputeChecksum(record[8:12]), castagnoli, payload))
+	binary.LittleEndian.PutUint32(record[8:], length)
+	binary.LittleEndian.PutUint32(record[recordChecksumOffset:], computeRecordChecksum(record))
+}
+
+// computeRecordChecksum takes a record without its parity.
+func computeRecordChecksum(record []byte) uint32 {
+	return crc32.Update(ComputeChecksum(record[8:recordChecksumOffset]), castagnoli, record[recordHeaderSize:])
 }
 
 // decodeRecord returns the payload of the record at the start of data, if there is a valid one.
@@ -99,13 +113,17 @@ func decodeRecord(data []byte, salt uint64) (payload []byte, valid bool) {
 	if len(data) < recordHeaderSize || binary.LittleEndian.Uint64(data) != salt {
 		return nil, false
 	}
-	length := int64(binary.LittleEndian.Uint32(data[8:]))
-	if length > int64(len(data)-recordHeaderSize) {
+	length := binary.LittleEndian.Uint32(data[8:])
+	size := recordHeaderSize + int64(length&^hasParityFlag)
+	checkedSize := size
+	if length&hasParityFlag != 0 {
+		checkedSize -= blockSize
+	}
+	if size > int64(len(data)) || checkedSize < recordHeaderSize {
 		return nil, false
 	}
-	payload = data[recordHeaderSize:][:length]
-	checksum := crc32.Update(ComputeChecksum(data[8:12]), castagnoli, payload)
-	return payload, binary.LittleEndian.Uint32(data[12:]) == checksum
+	checksum := computeRecordChecksum(data[:checkedSize])
+	return data[recordHeaderSize:size], binary.LittleEndian.Uint32(data[recordChecksumOffset:]) == checksum
 }
 
 func newInvalidRecordError(offset int64) error {
@@ -131,7 +149,7 @@ type operationKind byte
 
 // The kinds of operation, with the meaning of their numbers.
 const (
-	operationPadding   operationKind = 0 // none; the rest of the payload is zeros
+	operationPadding   operationKind = 0 // none; the rest of the payload has no operation
 	operationEntry     operationKind = 1 // index, term, entry type
 	operationHardState operationKind = 2 // term, vote, commit index
 	operationReset     operationKind = 3 // index, term, 0

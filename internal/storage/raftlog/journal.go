@@ -23,6 +23,9 @@ type JournalConfig struct {
 	Queue *directio.Queue
 	// IsEnabled reports whether logs may depend on the journal. It must not block.
 	IsEnabled func() bool
+	// NeedsPreviousFormat reports whether the release before parityVersion must be able to open the journal
+	// and the logs. It must not block. If it is nil, the result is false.
+	NeedsPreviousFormat func() bool
 	// ListLogs returns the directories of all logs that can depend on the journal. Only an enabled journal calls it.
 	ListLogs func() ([]string, error)
 	Logger   *slog.Logger
@@ -100,6 +103,11 @@ func OpenJournal(config JournalConfig) *Journal {
 		config.Logger.Error("failed to read the journal", "error", err)
 	}
 	return j
+}
+
+// needsPreviousFormat accepts a nil j.
+func (j *Journal) needsPreviousFormat() bool {
+	return j != nil && j.config.NeedsPreviousFormat != nil && j.config.NeedsPreviousFormat()
 }
 
 // Close must follow that of all its logs.

@@ -227,7 +227,7 @@ func (j *Journal) rebuild() error {
 	if err := atomicfile.SyncDirectory(fs, fs.PathDir(j.config.Directory)); err != nil {
 		return err
 	}
-	log, err := Create(fs, path)
+	log, err := CreateWithOptions(fs, path, OpenOptions{Journal: j})
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func (j *Journal) copyStreamsTo(path string) error {
 	if !isLoaded {
 		return j.linkLatestVersion(path)
 	}
-	log, err := Create(j.config.FS, path)
+	log, err := CreateWithOptions(j.config.FS, path, OpenOptions{Journal: j})
 	if err != nil {
 		return err
 	}

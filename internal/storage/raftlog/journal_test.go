@@ -333,10 +333,10 @@ func TestJournal_DamageNeverShortensALog(t *testing.T) {
 			}
 		}
 		requireEntriesAfterRestart(t, copyAllData(disk), 0, 80)
-		require.Len(t, node.journal.log.segments, 2)
+		require.Len(t, node.journal.log.segments, 3)
 		for _, damaged := range node.journal.log.segments {
 			path := node.journal.log.getSegmentPath(damaged.sequence)
-			for _, offset := range damaged.listVulnerableOffsets() {
+			for _, offset := range node.journal.log.listVulnerableOffsets(damaged) {
 				fs := copyAllData(disk)
 				file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 				require.NoError(t, err)
@@ -344,7 +344,7 @@ func TestJournal_DamageNeverShortensALog(t *testing.T) {
 				requireCorruptionAfterRestart(t, fs)
 			}
 		}
-		for _, path := range append(node.listJournalFiles()[:2], journalDirectory, node.journal.log.directory) {
+		for _, path := range append(node.listJournalFiles()[:3], journalDirectory, node.journal.log.directory) {
 			fs := copyAllData(disk)
 			require.NoError(t, fs.RemoveAll(path))
 			requireCorruptionAfterRestart(t, fs)
@@ -354,7 +354,7 @@ func TestJournal_DamageNeverShortensALog(t *testing.T) {
 	})
 }
 
-// The power loss drops the marker, so the damaged record passes for a torn one.
+// The power loss drops the marker, so a record with two damaged blocks passes for a torn one.
 func TestJournal_LossOfTheLastRecordOfALogIsCorruption(t *testing.T) {
 	for _, entryCount := range []int{1, 200} {
 		synctest.Test(t, func(t *testing.T) {
@@ -365,9 +365,14 @@ func TestJournal_LossOfTheLastRecordOfALogIsCorruption(t *testing.T) {
 			commitSmallEntries(t, log, entryCount)
 			synctest.Wait()
 			fs := disk.CrashClone(vfs.CrashCloneCfg{})
-			file, err := fs.OpenReadWrite(log.getSegmentPath(log.active.sequence), vfs.WriteCategoryUnspecified)
-			require.NoError(t, err)
-			require.NoError(t, faultfs.FlipByte(file, log.active.listVulnerableOffsets()[5]))
+			end := log.active.size
+			if len(log.active.tail) > 0 {
+				end = log.active.header.getSlotOffset(log.active.lastSlot + 1)
+			}
+			path := log.getSegmentPath(log.active.sequence)
+			for _, offset := range []int64{end - blockSize, end - 2*blockSize} {
+				damageBlock(t, fs, path, offset, func(content []byte) { clear(content) })
+			}
 			requireCorruptionAfterRestart(t, fs)
 		})
 	}
@@ -604,7 +609,7 @@ func TestJournal_RestartContinuesAStreamWithoutAWriteOfItsLog(t *testing.T) {
 		node.logs[0].Append(&raftpb.HardState{}, nil)
 		require.NoError(t, node.logs[0].Sync())
 		for round := range uint64(6) {
-			commitSmallEntries(t, node.logs[0], 4)
+			commitSmallEntries(t, node.logs[0], 2) // The journal stays in its first segment.
 			synctest.Wait()
 			node.journal.commit.remainingSize = 0 // The next commit is followed by a snapshot.
 			commitSmallEntries(t, node.logs[0], 1)
@@ -614,7 +619,7 @@ func TestJournal_RestartContinuesAStreamWithoutAWriteOfItsLog(t *testing.T) {
 				require.NoError(t, node.logs[0].Sync())
 			}
 			expectedCount, expectedLink := node.logs[0].LastIndex(), node.logs[0].link
-			requireEntriesAfterRestart(t, disk.CrashClone(vfs.CrashCloneCfg{}), 0, 5*(round+1))
+			requireEntriesAfterRestart(t, disk.CrashClone(vfs.CrashCloneCfg{}), 0, 3*(round+1))
 			disk = copyAllData(disk)
 			node.close()
 			node = startNode(t, disk, true)
@@ -683,7 +688,7 @@ func TestJournal_LeavesNoTraceWhileItIsDisabled(t *testing.T) {
 		}
 		node.close()
 		entrySize := len(newEntryOperation(newSmallEntry(1)).appendTo(nil))
-		require.EqualValues(t, recordsOffset+5*(recordHeaderSize+entrySize), log.active.size)
+		require.EqualValues(t, recordsOffset+int64(5*(recordHeaderSize+entrySize)), log.active.size)
 		names, err := disk.List("/")
 		require.NoError(t, err)
 		require.Len(t, names, 1)

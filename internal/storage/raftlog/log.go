@@ -7,7 +7,8 @@
 //
 // At most one record is unsynced, so an invalid record that is followed by a
 // valid one is corruption and not a torn write. A syncMarker extends that test to
-// the last record.
+// the last record. A power loss can revert the marker, so the last record also survives the
+// loss of any one block. See parity.go.
 //
 // A Sync waits for the duration of one sync of the disk, also when it changes the segment. See rotation.go.
 //
@@ -41,6 +42,8 @@ type Log struct {
 	directory string
 	// hasSavedJournal is true if Open found the result of Journal.SaveTo.
 	hasSavedJournal bool
+	// needsPreviousFormat may be nil. See JournalConfig.NeedsPreviousFormat.
+	needsPreviousFormat func() bool
 
 	// record is the next record: space for its header, then the journaled operations, then the unsynced ones.
 	record []byte
@@ -79,8 +82,8 @@ type Log struct {
 // the same or a later index.
 func (l *Log) Append(state *raftpb.HardState, entries []*raftpb.Entry) {
 	for _, entry := range entries {
-		// The spare blocks take the hard state and the padding, which would otherwise copy a large record again.
-		l.record = slices.Grow(l.record, len(entry.Data)+2*blockSize)
+		// The spare blocks take the hard state, padding and parity, which would otherwise copy a large record again.
+		l.record = slices.Grow(l.record, len(entry.Data)+3*blockSize)
 		l.record = newEntryOperation(entry).appendTo(l.record)
 	}
 	if state != nil {

@@ -163,22 +163,26 @@ func createLogWithEntries(t *testing.T, count uint64) (*Log, *faultfs.FS) {
 	return log, fs
 }
 
-// listVulnerableOffsets returns the offsets of some bytes of which the file has no second copy.
-func (s *segment) listVulnerableOffsets() []int64 {
-	lastOffset := s.size - 1
-	if len(s.tail) > 0 {
-		lastOffset = getSlotOffset(s.lastSlot) + int64(slotHeaderSize+len(s.tail)-1)
+// recordsOffset is that of a segment of the current format.
+var recordsOffset = segmentHeader{Version: formatVersion}.getRecordsOffset()
+
+// listVulnerableOffsets returns the offsets of some bytes that Open cannot restore. Those of the log's last
+// record, of slots and of parities have redundancy.
+func (l *Log) listVulnerableOffsets(s *segment) []int64 {
+	offsets := []int64{0, recordsOffset, recordsOffset + 8, recordsOffset + blockSize - 1}
+	for _, entry := range l.index.locations[:len(l.index.locations)-1] {
+		if entry.sequence == s.sequence && entry.size > blockSize {
+			offsets = append(offsets, int64(entry.getEndOffset())-1)
+		}
 	}
-	return []int64{
-		0, recordsOffset, recordsOffset + 8, recordsOffset + blockSize - 1, (recordsOffset + s.size) / 2, lastOffset,
-	}
+	return offsets
 }
 
 func TestDamageToSyncedDataIsCorruption(t *testing.T) {
 	log, fs := createLogWithEntries(t, 13)
 	require.Len(t, log.segments, 2)
 	for _, damaged := range log.segments {
-		for _, offset := range damaged.listVulnerableOffsets() {
+		for _, offset := range log.listVulnerableOffsets(damaged) {
 			require.NoError(t, faultfs.FlipByte(damaged.file, offset))
 			_, err := Open(fs, testDirectory)
 			require.ErrorIs(t, err, kv.ErrCorruption, "segment %d, offset %d", damaged.sequence, offset)

@@ -21,7 +21,7 @@ const (
 
 // syncMarker is a file with two records. The first has the salt of a segment and, as its
 // payload, the size up to which that segment is synced. The second has the segment's sequence.
-// The file is written after each sync, and is itself synced only before a segment's second record
+// The file is written after each sync, and is itself synced only before a segment's first record
 // counts as synced. It can be old, torn or empty, but never claims too much.
 type syncMarker struct {
 	file    vfs.File
@@ -40,15 +40,26 @@ func (m *syncMarker) recordSize(synced *segment) error {
 	return err
 }
 
-// verifySize fails if the log, whose valid records end at size in last, ends before the synced ones.
-func (m *syncMarker) verifySize(last *segment, size int64) error {
+func (m *syncMarker) syncSize(synced *segment) error {
+	if err := m.recordSize(synced); err != nil {
+		return err
+	}
+	return m.file.SyncData()
+}
+
+func (m *syncMarker) load() error {
 	if _, err := m.file.ReadAt(m.content[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
+	return nil
+}
+
+// verifySize fails if the log, whose valid records end at size in last, ends before the synced ones.
+func (m *syncMarker) verifySize(last *segment, size int64) error {
 	if expected := m.getSequence(); last.sequence < expected {
 		return fmt.Errorf("%w: the last segment is %d, expected at least %d", kv.ErrCorruption, last.sequence, expected)
 	}
-	if expected := m.getSize(last); uint64(size) < expected {
+	if expected := m.getSize(last.header); uint64(size) < expected {
 		return fmt.Errorf("%w: segment %d has %d valid bytes, expected at least %d",
 			kv.ErrCorruption, last.sequence, size, expected)
 	}
@@ -60,8 +71,8 @@ func (m *syncMarker) getSequence() uint64 {
 }
 
 // getSize returns 0 if the marker is that of another segment.
-func (m *syncMarker) getSize(synced *segment) uint64 {
-	return decodeMarkerRecord(m.content[:], synced.header.Salt)
+func (m *syncMarker) getSize(synced segmentHeader) uint64 {
+	return decodeMarkerRecord(m.content[:], synced.Salt)
 }
 
 func encodeMarkerRecord(record []byte, salt, value uint64) {

@@ -17,11 +17,19 @@ import (
 // Create durably creates an empty log in directory, which must be empty or
 // absent. The parent of directory must exist.
 func Create(fs vfs.FS, directory string) (*Log, error) {
-	return newLog(fs, directory, "create", (*Log).create)
+	return CreateWithOptions(fs, directory, OpenOptions{})
 }
 
-// Open opens an existing log and verifies all of its records. It discards a torn
-// last record. Other damage is an error that wraps kv.ErrCorruption, and a
+// CreateWithOptions is Create in a format that options.Journal allows. The log does not use that journal.
+func CreateWithOptions(fs vfs.FS, directory string, options OpenOptions) (*Log, error) {
+	return newLog(fs, directory, "create", func(l *Log) error {
+		l.needsPreviousFormat = options.Journal.needsPreviousFormat
+		return l.create()
+	})
+}
+
+// Open opens an existing log and verifies all of its records. It repairs one block of
+// the last record, and otherwise discards that as torn. Other damage is an error that wraps kv.ErrCorruption, and a
 // missing log one that wraps os.ErrNotExist.
 func Open(fs vfs.FS, directory string) (*Log, error) {
 	return OpenWithOptions(fs, directory, OpenOptions{})
@@ -41,6 +49,7 @@ func OpenWithOptions(fs vfs.FS, directory string, options OpenOptions) (*Log, er
 		options.LimitRead = func(read func() error) error { return read() }
 	}
 	return newLog(fs, directory, "open", func(l *Log) error {
+		l.needsPreviousFormat = options.Journal.needsPreviousFormat
 		if err := options.LimitRead(l.load); err != nil {
 			return err
 		}
@@ -128,7 +137,8 @@ func (l *Log) loadSegment(sequence uint64) error {
 	if loaded.header, err = decodeSegmentHeader(content); err != nil {
 		return err
 	}
-	if content, loaded.lastSlot, err = restoreTail(content, loaded.header); err != nil {
+	content, lastSlot, err := restoreTail(content, loaded.header)
+	if err != nil {
 		return err
 	}
 	if err := l.finishPreviousSegment(loaded); err != nil {
@@ -136,9 +146,23 @@ func (l *Log) loadSegment(sequence uint64) error {
 	}
 	loaded.size = loaded.header.getRecordsOffset()
 	lastPayload, err := l.index.applySegment(loaded, content)
-	l.record = append(l.record[:recordHeaderSize], lastPayload...)
-	loaded.tail = copyPartialBlock(content[:loaded.size])
-	return err
+	if err != nil {
+		return err
+	}
+	l.record, loaded.tail = l.record[:recordHeaderSize], copyPartialBlock(content[:loaded.size])
+	loaded.lastSlot = lastSlot.index
+	if len(lastPayload) == 0 {
+		return nil
+	}
+	end := loaded.size + int64(recordHeaderSize+len(lastPayload))
+	l.record = append(l.record[:0], content[loaded.size:end]...)
+	if end%blockSize != 0 {
+		loaded.lacksRedundancy = lastSlot.validSize < loaded.header.getSlotSize()
+	} else if loaded.header.hasParity() {
+		syndrome := computeSyndrome(content[loaded.getTailOffset():end], loaded.header.Salt)
+		loaded.lacksRedundancy = loaded.isRepaired || syndrome != block{}
+	}
+	return nil
 }
 
 // finishPreviousSegment applies the last record of the segment before loaded, unless Open has moved it.
@@ -149,7 +173,7 @@ func (l *Log) finishPreviousSegment(loaded *segment) error {
 		return nil
 	}
 	previous := l.segments[len(l.segments)-2]
-	if uint64(previous.size) < header.PreviousSize && len(l.record) > recordHeaderSize {
+	if uint64(previous.size) < header.PreviousSize && len(l.record) > recordHeaderSize && !previous.isRepaired {
 		previous.tail = copyPartialBlock(slices.Concat(previous.tail, l.record))
 		if err := l.applyRecordLocked(previous); err != nil {
 			return err
@@ -168,6 +192,13 @@ func (x *logIndex) applySegment(source *segment, content []byte) (lastPayload []
 	for offset := source.size; ; offset += int64(recordHeaderSize + len(lastPayload)) {
 		rest := content[offset:]
 		payload, valid := decodeRecord(rest, source.header.Salt)
+		isRepaired := !valid && source.header.hasParity() && repairRecord(content, offset, source.header.Salt)
+		if isRepaired {
+			payload, valid = decodeRecord(rest, source.header.Salt)
+		}
+		if valid && source.isRepaired {
+			return nil, newInvalidRecordError(source.size)
+		}
 		if !valid || len(payload) == 0 {
 			if len(rest) > 0 && containsRecord(rest[1:], source.header.Salt) {
 				return nil, newInvalidRecordError(offset)
@@ -177,7 +208,7 @@ func (x *logIndex) applySegment(source *segment, content []byte) (lastPayload []
 		if err := x.applyRecord(lastPayload, source.sequence, offset); err != nil {
 			return nil, err
 		}
-		source.size, lastPayload = offset, payload
+		source.size, source.isRepaired, lastPayload = offset, isRepaired, payload
 		source.loadedRecordCount++
 	}
 }

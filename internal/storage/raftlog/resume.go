@@ -2,8 +2,10 @@ package raftlog
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage/directio"
 )
 
@@ -20,7 +22,11 @@ const settledRecordCount = 3
 // It then adds the operations that journal holds for the log. journal may be nil.
 func (l *Log) resumeWriting(journal *Journal) error {
 	last := l.active
-	if err := l.verifyMarker(); err != nil {
+	namesSpare, err := l.verifyMarker()
+	if err == nil && namesSpare {
+		err = l.marker.syncSize(last) // The spare can then be used again.
+	}
+	if err != nil {
 		return err
 	}
 	link, recordSize, err := l.findLastLink()
@@ -36,8 +42,7 @@ func (l *Log) resumeWriting(journal *Journal) error {
 	if err != nil {
 		return err
 	}
-	if l.hasSettledSegment() {
-		finishRecord(l.record, last.header.Salt)
+	if l.hasSettledSegment() && !l.isOutdated(last) {
 		blocks := slices.Concat(last.tail, l.record)
 		switch isDurable, err := l.isLastRecordDurable(blocks); {
 		case err != nil:
@@ -59,15 +64,30 @@ func (l *Log) resumeWriting(journal *Journal) error {
 }
 
 // verifyMarker opens the marker, and fails if the loaded records end before the synced ones.
-func (l *Log) verifyMarker() error {
+// namesSpare means that a crash has interrupted a rotation between the marker's sync and the rename.
+func (l *Log) verifyMarker() (namesSpare bool, _ error) {
 	if err := l.openMarker(); err != nil {
-		return err
+		return false, err
+	}
+	if err := l.marker.load(); err != nil {
+		return false, err
 	}
 	validSize := l.active.size
 	if len(l.record) > recordHeaderSize {
 		validSize += int64(len(l.record))
 	}
-	return l.marker.verifySize(l.active, validSize)
+	if l.marker.getSequence() == l.active.sequence+1 {
+		for _, path := range l.spares.paths {
+			header, err := readSegmentHeader(l.fs, path)
+			if err != nil && !errors.Is(err, kv.ErrCorruption) {
+				return false, err
+			}
+			if err == nil && l.marker.getSize(header) > 0 && header.PreviousSize == uint64(validSize) {
+				return true, nil
+			}
+		}
+	}
+	return false, l.marker.verifySize(l.active, validSize)
 }
 
 // loadForReading opens a log that takes no writes. Unless isDurable, its last record may be only in the page cache.
@@ -75,29 +95,33 @@ func (l *Log) loadForReading() (isDurable bool, _ error) {
 	if err := l.load(); err != nil {
 		return false, err
 	}
-	if err := l.verifyMarker(); err != nil || len(l.record) == recordHeaderSize {
+	if _, err := l.verifyMarker(); err != nil || len(l.record) == recordHeaderSize {
 		return false, err
 	}
-	finishRecord(l.record, l.active.header.Salt)
+	// The record is read from memory, because its file may have a damaged block.
 	blocks := slices.Concat(l.active.tail, l.record)
 	if l.hasSettledSegment() {
 		isDurable, _ = l.isLastRecordDurable(blocks) // After an error, it is not known to be.
 	}
-	return isDurable, l.publishRecord(l.active, copyPartialBlock(blocks))
+	return isDurable, l.publishRecord(l.active, blocks)
 }
 
 // hasSettledSegment reports whether the name of the last loaded segment and its marker are known to be durable.
 func (l *Log) hasSettledSegment() bool {
 	last := l.active
-	return last.header.Version == formatVersion && last.loadedRecordCount >= settledRecordCount &&
+	return last.header.Version >= slotsVersion && last.loadedRecordCount >= settledRecordCount &&
 		l.marker.getSequence() == last.sequence
 }
 
 // isLastRecordDurable takes the last record, preceded by the earlier bytes of its first block.
+// A record counts only with its redundant block.
 func (l *Log) isLastRecordDurable(blocks []byte) (bool, error) {
 	last := l.active
+	if last.lacksRedundancy {
+		return false, nil
+	}
 	offset, expected := last.getTailOffset(), blocks
-	isMarked := l.marker.getSize(last) == uint64(offset)+uint64(len(blocks))
+	isMarked := l.marker.getSize(last.header) == uint64(offset)+uint64(len(blocks))
 	if isMarked {
 		return true, nil
 	}
@@ -111,7 +135,7 @@ func (l *Log) isLastRecordDurable(blocks []byte) (bool, error) {
 		return false, err
 	}
 	if len(blocks)%blockSize != 0 {
-		offset, expected = getSlotOffset(last.lastSlot), appendSlot(nil, last.header.Salt, offset, blocks)
+		offset, expected = last.header.getSlotOffset(last.lastSlot), last.header.appendSlot(nil, offset, blocks)
 	}
 	actual := make([]byte, len(expected))
 	count, _ := direct.ReadAt(actual, offset) // After an error, the record moves.

@@ -62,7 +62,7 @@ func TestOpenContinuesTheLastSegmentOnlyIfTheDiskHasItsLastRecord(t *testing.T) 
 func eraseLastWrite(t *testing.T, closed *Log) {
 	offset := closed.active.size - blockSize
 	if len(closed.active.tail) > 0 {
-		offset = getSlotOffset(closed.active.lastSlot)
+		offset = closed.active.header.getSlotOffset(closed.active.lastSlot)
 	}
 	file, err := directio.Open(vfs.Default, closed.getSegmentPath(closed.active.sequence))
 	require.NoError(t, err)

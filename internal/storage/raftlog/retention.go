@@ -65,15 +65,20 @@ func listSegmentNames(fs vfs.FS, directory string) ([]string, error) {
 
 // startsBy reports whether the segment at path is known to follow only entries before index.
 func startsBy(fs vfs.FS, path string, index uint64) bool {
+	header, err := readSegmentHeader(fs, path)
+	return err == nil && header.LastIndex < index
+}
+
+func readSegmentHeader(fs vfs.FS, path string) (segmentHeader, error) {
 	file, err := fs.Open(path)
 	if err != nil {
-		return false
+		return segmentHeader{}, err
 	}
 	defer file.Close()
 	encoded := make([]byte, headerSize)
-	if _, err := io.ReadFull(file, encoded); err != nil {
-		return false
+	count, err := file.ReadAt(encoded, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return segmentHeader{}, err
 	}
-	header, err := decodeSegmentHeader(encoded)
-	return err == nil && header.LastIndex < index
+	return decodeSegmentHeader(encoded[:count])
 }

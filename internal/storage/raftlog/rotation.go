@@ -3,22 +3,25 @@ package raftlog
 import (
 	"cmp"
 
+	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/storage/directio"
 )
 
 // maxOverflowSize is how far records extend a segment's file while no spare is ready. Then they wait for one.
 const maxOverflowSize = 4 * maxSegmentCapacity
 
-// rotation turns a spare into the next segment. That takes three consecutive syncs, and all replicas of a
-// cell need it at about the same time. Each sync therefore overlaps the write of one record:
+// rotation turns a spare into the next segment. That takes two consecutive rounds of syncs, and all replicas of
+// a cell need it at about the same time. Each round therefore overlaps the write of one record:
 //
-//	record                     concurrent step      the record waits for it
-//	last of the full segment   header of the spare  no
-//	first of the new segment   name of the segment  yes
-//	second of the new segment  marker               yes
+//	record                    concurrent steps                  the record waits for them
+//	last of the full segment  header and name of the spare      no
+//	first of the new segment  name of the segment, and marker   yes
 //
-// Invariant: the spare gets its name only once its header and the last record of the full segment are durable.
-// Open would otherwise find a segment that does not continue its predecessor.
+// Invariant: the spare gets its new name, and the marker names it, only once its header, its own name and the last
+// record of the full segment are durable. Open therefore finds the marker's segment under one of its two names.
+//
+// The release before parityVersion does not look among the spares. For its segments, the marker follows the
+// name, and the second record waits for it.
 type rotation struct {
 	sparePath string
 	// next is set by the header step, unless that fails to open the file.
@@ -26,10 +29,18 @@ type rotation struct {
 	header, name, marker *backgroundStep
 }
 
-// isLastRecord reports whether target has no room for l.record and another record of its size.
+// isLastRecord reports whether target has no room for l.record and another record of its size,
+// or if a spare can replace it by a segment of a later format.
 func (l *Log) isLastRecord(target *segment) bool {
-	return target.size+2*int64(len(l.record)+blockSize) > target.capacity
+	if l.isOutdated(target) && l.spares.preparation.hasSucceeded() {
+		if count, _ := l.spares.countPaths(); count > 0 {
+			return true
+		}
+	}
+	return target.size+2*int64(len(l.record)+2*blockSize) > target.capacity
 }
+
+func (l *Log) isOutdated(target *segment) bool { return target.header.Version < l.getNextVersion() }
 
 // startRotation begins to write the header of the segment that follows l.record in full, if a spare is ready.
 func (l *Log) startRotation(queue *directio.Queue, full *segment) error {
@@ -50,13 +61,15 @@ func (l *Log) startRotation(queue *directio.Queue, full *segment) error {
 	if err := result.applyRecord(l.getUnsyncedOperations(), full.sequence, size); err != nil {
 		return err
 	}
+	version := l.getNextVersion()
 	l.rotation, started.header = started, startBackgroundStep(func() (err error) {
 		if started.next, err = l.openSegment(started.sparePath, full.sequence+1); err != nil {
 			return err
 		}
-		started.next.header = newSegmentHeader(&result, size)
+		started.next.setNewHeader(version, &result, size)
 		l.enableDirectIO(started.next, started.sparePath)
-		return started.next.writeDurably(queue, 0, started.next.header.encodePrefix())
+		spareName := startBackgroundStep(func() error { return atomicfile.SyncDirectory(l.fs, l.directory) })
+		return cmp.Or(started.next.writeDurably(queue, 0, started.next.header.encodePrefix()), spareName.wait())
 	})
 	return nil
 }
@@ -70,9 +83,15 @@ func (l *Log) startNaming(started *rotation, full *segment) {
 		if err := l.disableDirectIO(full); err != nil {
 			return err
 		}
-		return l.nameSegment(started.next, started.sparePath)
+		if err := l.nameSegment(started.next, started.sparePath); err != nil || started.next.header.hasParity() {
+			return err
+		}
+		return l.marker.recordSize(started.next)
 	})
 	started.marker = startBackgroundStep(func() error {
+		if started.header.wait() == nil && started.next.header.hasParity() {
+			return l.marker.syncSize(started.next)
+		}
 		if err := started.name.wait(); err != nil {
 			return err
 		}
@@ -84,6 +103,9 @@ func (l *Log) startNaming(started *rotation, full *segment) {
 // segment with a record may be listed, because Truncate deletes its predecessor, and with it the last journalLink.
 func (l *Log) finishRotation(started *rotation, writeErr error) error {
 	l.markerSync = started.marker
+	if started.next.header.hasParity() {
+		writeErr = cmp.Or(writeErr, started.marker.wait())
+	}
 	if err := cmp.Or(writeErr, started.name.wait()); err != nil {
 		_ = started.next.close() // It has no synced record.
 		return err
@@ -96,7 +118,7 @@ func (l *Log) finishRotation(started *rotation, writeErr error) error {
 func (l *Log) awaitBackgroundSteps() {
 	_, _ = l.spares.preparation.wait(), l.markerSync.wait()
 	if l.rotation != nil {
-		_, _ = l.rotation.header.wait(), l.rotation.marker.wait()
+		_, _, _ = l.rotation.header.wait(), l.rotation.name.wait(), l.rotation.marker.wait()
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage/faultfs"
@@ -59,6 +60,8 @@ func TestSyncWaitsForOneSyncOfTheDiskDuringRotationsAndTruncations(t *testing.T)
 	}
 }
 
+const firstPreviousFormatSeed, crashSeedCount = 4, 8
+
 // crashedDisk is a disk after a power loss, at which the entries up to syncedIndex had been acknowledged.
 type crashedDisk struct {
 	*faultfs.FS
@@ -66,9 +69,12 @@ type crashedDisk struct {
 }
 
 // listCrashedDisks returns a disk for each file operation of a log. Random delays reorder the concurrent ones.
+// The seeds from firstPreviousFormatSeed on write segments without parity.
 func listCrashedDisks(t *testing.T, seed uint64) (disks []crashedDisk) {
 	fs, random := faultfs.New(seed), rand.New(rand.NewPCG(seed, 0))
-	log, err := Create(fs, testDirectory)
+	needsPreviousFormat := func() bool { return seed >= firstPreviousFormatSeed }
+	journal := &Journal{config: JournalConfig{NeedsPreviousFormat: needsPreviousFormat}}
+	log, err := CreateWithOptions(fs, testDirectory, OpenOptions{Journal: journal})
 	require.NoError(t, err)
 	// Short spares make the segments hold only a few records.
 	for range 20 {
@@ -100,7 +106,7 @@ func listCrashedDisks(t *testing.T, seed uint64) (disks []crashedDisk) {
 }
 
 func TestPowerLossDuringARotationLosesNoSyncedEntry(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(crashSeedCount) {
 		synctest.Test(t, func(t *testing.T) {
 			for _, disk := range listCrashedDisks(t, seed) {
 				log := openLog(t, disk)
@@ -113,9 +119,41 @@ func TestPowerLossDuringARotationLosesNoSyncedEntry(t *testing.T) {
 	}
 }
 
-// After a power loss, damage to the last record alone cannot be told from a torn write either.
-func TestLostSegmentWithTwoSyncedRecordsIsCorruption(t *testing.T) {
-	for seed := range uint64(4) {
+// A second power loss interrupts the Open that follows an unfinished rotation, and uses its spare again.
+func TestPowerLossDuringTheOpenAfterARotationLosesNoSyncedEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, disk := range listCrashedDisks(t, 0) {
+			removeUnusedSpares(t, disk)
+			var crashed []*faultfs.FS
+			disk.SetHook(func() error {
+				crashed = append(crashed, disk.LosePower())
+				return nil
+			})
+			require.NoError(t, openLog(t, disk).Close())
+			for _, next := range crashed {
+				log := openLog(t, next)
+				require.GreaterOrEqual(t, log.LastIndex(), disk.syncedIndex)
+				require.NoError(t, log.Close())
+			}
+		}
+	})
+}
+
+func removeUnusedSpares(t *testing.T, fs vfs.FS) {
+	names, err := fs.List(testDirectory)
+	require.NoError(t, err)
+	for _, name := range names {
+		sparePath := fs.PathJoin(testDirectory, name)
+		if _, err := readSegmentHeader(fs, sparePath); err != nil && path.Ext(name) == spareSuffix {
+			require.NoError(t, fs.Remove(sparePath))
+		}
+	}
+	require.NoError(t, atomicfile.SyncDirectory(fs, testDirectory))
+}
+
+func TestLostSegmentWithASyncedRecordIsCorruption(t *testing.T) {
+	for seed := range uint64(crashSeedCount) {
+		unnoticedCount := seed / firstPreviousFormatSeed // The previous format can lose a segment's first record.
 		synctest.Test(t, func(t *testing.T) {
 			for _, disk := range listCrashedDisks(t, seed) {
 				names, err := disk.List(testDirectory)
@@ -123,7 +161,7 @@ func TestLostSegmentWithTwoSyncedRecordsIsCorruption(t *testing.T) {
 				names = slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != segmentSuffix })
 				require.NoError(t, disk.Remove(disk.PathJoin(testDirectory, slices.Max(names))))
 				if log, err := Open(disk, testDirectory); err == nil {
-					require.GreaterOrEqual(t, log.LastIndex()+1, disk.syncedIndex, "seed %d", seed)
+					require.GreaterOrEqual(t, log.LastIndex()+unnoticedCount, disk.syncedIndex, "seed %d", seed)
 					require.NoError(t, log.Close())
 				} else if len(names) > 1 {
 					require.ErrorIs(t, err, kv.ErrCorruption)

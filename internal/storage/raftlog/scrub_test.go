@@ -17,7 +17,7 @@ import (
 func TestVerifyFilesFindsDamageInAnOpenLog(t *testing.T) {
 	log, fs := createLogWithEntries(t, 13)
 	for _, damaged := range log.segments {
-		for _, offset := range damaged.listVulnerableOffsets() {
+		for _, offset := range log.listVulnerableOffsets(damaged) {
 			require.NoError(t, faultfs.FlipByte(damaged.file, offset))
 			require.ErrorIs(
 				t,

@@ -38,6 +38,9 @@ type segment struct {
 	lastSlot int
 	// loadedRecordCount is the number of records that Open found.
 	loadedRecordCount int
+	// isRepaired is true if the file has a damaged block of the last of them. lacksRedundancy is also true if only
+	// the redundant block of that record is damaged.
+	isRepaired, lacksRedundancy bool
 }
 
 // extent locates the synced records of a segment.
@@ -117,7 +120,7 @@ func (l *Log) openSegment(path string, sequence uint64) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &segment{sequence: sequence, file: file, extent: extent{size: recordsOffset}, capacity: info.Size()}, nil
+	return &segment{sequence: sequence, file: file, capacity: info.Size()}, nil
 }
 
 // activateSegment appends added to the segments.
@@ -127,34 +130,40 @@ func (l *Log) activateSegment(added *segment) {
 	l.segments, l.active = append(l.segments, added), added
 }
 
-// newSegmentHeader returns the header of a segment that follows previousSize bytes, whose result is index.
-func newSegmentHeader(index *logIndex, previousSize int64) segmentHeader {
-	return segmentHeader{
-		Magic: segmentMagic, Version: formatVersion, Salt: rand.Uint64(), PreviousSize: uint64(previousSize),
+// getNextVersion returns the format version of a new segment.
+func (l *Log) getNextVersion() uint64 {
+	if (l.active == nil || !l.active.header.hasParity()) && l.needsPreviousFormat != nil && l.needsPreviousFormat() {
+		return slotsVersion
+	}
+	return formatVersion
+}
+
+// setNewHeader makes s an empty segment that follows previousSize bytes, whose result is index.
+func (s *segment) setNewHeader(version uint64, index *logIndex, previousSize int64) {
+	s.header = segmentHeader{
+		Magic: segmentMagic, Version: version, Salt: rand.Uint64(), PreviousSize: uint64(previousSize),
 		LastIndex: index.lastIndex(), LastTerm: index.getTerm(index.lastIndex()), HardState: index.hardState,
 	}
+	s.size = s.header.getRecordsOffset()
 }
 
 // encodePrefix returns the blocks that precede the records of a new segment.
 func (h segmentHeader) encodePrefix() []byte {
-	prefix := make([]byte, recordsOffset)
+	prefix := make([]byte, h.getRecordsOffset())
 	copy(prefix, h.encode())
 	for slot := range slotCount {
-		copy(prefix[getSlotOffset(slot):], appendSlot(nil, h.Salt, recordsOffset, nil))
+		copy(prefix[h.getSlotOffset(slot):], h.appendSlot(nil, h.getRecordsOffset(), nil))
 	}
 	return prefix
 }
 
-// nameSegment durably renames the spare at sparePath, and writes the marker without syncing it. The content of
-// added must be synced, so that a segment with an invalid header is corrupt.
+// nameSegment durably renames the spare at sparePath. The content of added must be synced, so that
+// a segment with an invalid header is corrupt.
 func (l *Log) nameSegment(added *segment, sparePath string) error {
 	if err := l.fs.Rename(sparePath, l.getSegmentPath(added.sequence)); err != nil {
 		return err
 	}
-	if err := atomicfile.SyncDirectory(l.fs, l.directory); err != nil {
-		return err
-	}
-	return l.marker.recordSize(added)
+	return atomicfile.SyncDirectory(l.fs, l.directory)
 }
 
 // addSegment turns a spare into the active segment of a log that is being opened.
@@ -172,7 +181,7 @@ func (l *Log) addSegment(sequence uint64, previousSize int64, syncContent func(*
 	if err != nil {
 		return err
 	}
-	added.header = newSegmentHeader(&l.index, previousSize)
+	added.setNewHeader(l.getNextVersion(), &l.index, previousSize)
 	l.activateSegment(added)
 	if _, err := added.file.WriteAt(added.header.encodePrefix(), 0); err != nil {
 		return err
@@ -183,5 +192,5 @@ func (l *Log) addSegment(sequence uint64, previousSize int64, syncContent func(*
 	if err := l.nameSegment(added, sparePath); err != nil {
 		return err
 	}
-	return l.marker.file.SyncData()
+	return l.marker.syncSize(added)
 }

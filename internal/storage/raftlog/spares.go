@@ -93,7 +93,8 @@ func (l *Log) prepareSpareIfNeeded(active *segment) {
 	}
 	// Journaled operations make the record large, but it took many syncs to collect them.
 	leadSize := int64(spareLeadCount*(len(l.record)-len(l.journaled)) + 2*len(l.journaled))
-	if active.capacity-active.size > max(active.capacity/2, leadSize) || !l.spares.preparation.hasSucceeded() {
+	hasRoom := active.capacity-active.size > max(active.capacity/2, leadSize)
+	if hasRoom && !l.isOutdated(active) || !l.spares.preparation.hasSucceeded() {
 		return
 	}
 	if count, _ := l.spares.countPaths(); count > 0 || !l.isOpen {

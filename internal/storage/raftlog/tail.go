@@ -13,49 +13,70 @@ import (
 // therefore written once, when it is full. Until then its records are the segment's
 // tail, and each sync writes the whole tail to one of two slots, in turn.
 //
-// A slot holds one record, whose payload is the tail's offset (8) and the tail.
+// A slot holds one record, whose payload is the tail's offset (8) and the tail. From parityVersion
+// on, it has two blocks with that content.
 const (
 	blockSize      = directio.BlockSize
 	slotCount      = 2
 	slotHeaderSize = recordHeaderSize + 8
 	maxTailSize    = blockSize - slotHeaderSize
-	// recordsOffset follows the block of the header and those of the slots.
-	recordsOffset = (1 + slotCount) * blockSize
 )
 
-func getSlotOffset(slot int) int64 { return int64(1+slot) * blockSize }
+func (h segmentHeader) getSlotSize() int64 {
+	if h.hasParity() {
+		return 2 * blockSize
+	}
+	return blockSize
+}
+
+func (h segmentHeader) getSlotOffset(slot int) int64 { return blockSize + int64(slot)*h.getSlotSize() }
 
 // appendSlot appends the content of a slot to an empty buffer.
-func appendSlot(buffer []byte, salt uint64, tailOffset int64, tail []byte) []byte {
+func (h segmentHeader) appendSlot(buffer []byte, tailOffset int64, tail []byte) []byte {
 	buffer = append(buffer, make([]byte, recordHeaderSize)...)
 	buffer = append(binary.LittleEndian.AppendUint64(buffer, uint64(tailOffset)), tail...)
-	finishRecord(buffer, salt)
-	return buffer
+	finishRecord(buffer, h.Salt)
+	if !h.hasParity() {
+		return buffer
+	}
+	size := len(buffer)
+	return append(append(buffer, make([]byte, blockSize-size)...), buffer[:size]...)
+}
+
+// restoredSlot describes the valid slot whose records end last.
+type restoredSlot struct {
+	index int
+	end   uint64
+	// validSize is the size of its blocks that have those records.
+	validSize int64
 }
 
 // restoreTail copies the records of the valid slots to their offsets in the content of a segment.
-// lastSlot is the valid slot whose records end last.
-func restoreTail(content []byte, header segmentHeader) (_ []byte, lastSlot int, _ error) {
+func restoreTail(content []byte, header segmentHeader) (_ []byte, last restoredSlot, _ error) {
 	if header.Version < slotsVersion {
-		return content, 0, nil
+		return content, last, nil
 	}
 	// A crash damages at most the slot that was being written.
 	err := fmt.Errorf("%w: no tail slot is valid", kv.ErrCorruption)
-	var lastEnd uint64
-	for slot := 0; slot < slotCount && len(content) >= recordsOffset; slot++ {
-		payload, valid := decodeRecord(content[getSlotOffset(slot):][:blockSize], header.Salt)
+	slotsEnd := header.getRecordsOffset()
+	for position := int64(blockSize); position < slotsEnd && int64(len(content)) >= slotsEnd; position += blockSize {
+		payload, valid := decodeRecord(content[position:][:blockSize], header.Salt)
 		if !valid || len(payload) < 8 {
 			continue
 		}
 		if offset, tail := binary.LittleEndian.Uint64(payload), payload[8:]; offset <= uint64(len(content)) {
 			copiedSize := copy(content[offset:], tail)
 			content, err = append(content, tail[copiedSize:]...), nil
-			if end := offset + uint64(len(tail)); end > lastEnd {
-				lastSlot, lastEnd = slot, end
+			slot, end := int((position-blockSize)/header.getSlotSize()), offset+uint64(len(tail))
+			if end > last.end {
+				last = restoredSlot{index: slot, end: end}
+			}
+			if slot == last.index && end == last.end {
+				last.validSize += blockSize
 			}
 		}
 	}
-	return content, lastSlot, err
+	return content, last, err
 }
 
 // recordWrite makes a record durable by writing the concatenation of parts at offset.
@@ -78,12 +99,18 @@ func (l *Log) prepareWrite(active *segment) recordWrite {
 		}
 		tail = append(tail, l.record...)
 		active.lastSlot = (active.lastSlot + 1) % slotCount
-		l.slot = appendSlot(l.slot[:0], salt, tailOffset, tail)
-		return recordWrite{offset: getSlotOffset(active.lastSlot), parts: [2][]byte{l.slot}, tail: tail}
+		l.slot = active.header.appendSlot(l.slot[:0], tailOffset, tail)
+		return recordWrite{offset: active.header.getSlotOffset(active.lastSlot), parts: [2][]byte{l.slot}, tail: tail}
 	}
 	size := len(active.tail) + len(l.record)
-	l.record = append(l.record, make([]byte, directio.AlignUp(size)-size)...)
-	finishRecord(l.record, salt)
+	if active.header.hasParity() {
+		// At least one byte of padding separates the operations from the parity.
+		l.record = append(l.record, make([]byte, directio.AlignUp(size+1)+blockSize-size)...)
+		finishRecordWithParity(active.tail, l.record, salt)
+	} else {
+		l.record = append(l.record, make([]byte, directio.AlignUp(size)-size)...)
+		finishRecord(l.record, salt)
+	}
 	return recordWrite{offset: tailOffset, parts: [2][]byte{active.tail, l.record}}
 }
 

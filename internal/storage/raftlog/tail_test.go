@@ -135,8 +135,8 @@ func TestOpenAfterAFailedSyncPresentsOnlyDurableEntries(t *testing.T) {
 func TestDamageToBothSlotsIsCorruptionWithoutTheMarker(t *testing.T) {
 	log, fs := createLogWithEntries(t, 3)
 	require.NoError(t, fs.Remove(fs.PathJoin(testDirectory, MarkerName)))
-	for slot := range slotCount {
-		require.NoError(t, faultfs.FlipByte(log.segments[0].file, getSlotOffset(slot)))
+	for offset := int64(blockSize); offset < recordsOffset; offset += blockSize {
+		require.NoError(t, faultfs.FlipByte(log.segments[0].file, offset))
 	}
 	_, err := Open(fs, testDirectory)
 	require.ErrorIs(t, err, kv.ErrCorruption)
@@ -150,5 +150,6 @@ func TestSmallRecordsShareBlocks(t *testing.T) {
 		log.Append(nil, []*raftpb.Entry{{Index: &index, Data: make([]byte, entrySize)}})
 		require.NoError(t, log.Sync())
 	}
-	require.InEpsilon(t, entryCount*entrySize, log.SizeBetween(0, entryCount), 0.2)
+	const parityFactor = 2 // Each of those blocks is a write of its own.
+	require.InEpsilon(t, parityFactor*entryCount*entrySize, log.SizeBetween(0, entryCount), 0.2)
 }

@@ -20,8 +20,8 @@ BufferedWriteIsNotSynced:
 
 SegmentNameIsNotSynced:
   package: internal/storage/raftlog
-  original: err := atomicfile.SyncDirectory(l.fs, l.directory);
-  replacement: _, err := atomicfile.SyncDirectory, error(nil);
+  original: return err } return atomicfile.SyncDirectory(l.fs, l.directory)
+  replacement: return err }; _ = atomicfile.SyncDirectory; return nil
   tests: TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState
 
 RecordPrecedesTheNameOfItsSegment:
@@ -42,7 +42,37 @@ SecondRecordPrecedesTheMarker:
   package: internal/storage/raftlog
   original: err = cmp.Or(err, l.markerSync.wait())
   replacement: err = cmp.Or(err)
-  tests: TestLostSegmentWithTwoSyncedRecordsIsCorruption
+  tests: TestLostSegmentWithASyncedRecordIsCorruption
+
+FirstRecordPrecedesTheMarker:
+  package: internal/storage/raftlog
+  original: return l.marker.syncSize(started.next)
+  replacement: return l.marker.recordSize(started.next)
+  tests: TestLostSegmentWithASyncedRecordIsCorruption
+
+MarkerNamesASpareWithoutADurableName:
+  package: internal/storage/raftlog
+  original: spareName := startBackgroundStep(func() error { return atomicfile.SyncDirectory(l.fs, l.directory) })
+  replacement: spareName := startBackgroundStep(func() error { _ = atomicfile.SyncDirectory; return nil })
+  tests: TestPowerLossDuringARotationLosesNoSyncedEntry
+
+OpenOverwritesTheSpareThatTheMarkerNames:
+  package: internal/storage/raftlog
+  original: if err == nil && namesSpare {
+  replacement: if err == nil && namesSpare && false {
+  tests: TestPowerLossDuringTheOpenAfterARotationLosesNoSyncedEntry
+
+DamagedLastRecordCountsAsTorn:
+  package: internal/storage/raftlog
+  original: 'isRepaired := !valid &&'
+  replacement: 'isRepaired := false &&'
+  tests: TestLastRecordSurvivesAPowerLossAndDamageToAnyOneBlock
+
+RecordWithoutRedundancyCountsAsDurable:
+  package: internal/storage/raftlog
+  original: if last.lacksRedundancy {
+  replacement: if false {
+  tests: TestOpenRestoresTheRedundancyOfTheLastRecord
 
 UnmarkedRecordCountsAsDurable:
   package: internal/storage/raftlog
@@ -58,8 +88,8 @@ LastRecordIsNotComparedWithTheDisk:
 
 OpenForgetsTheLastSlot:
   package: internal/storage/raftlog
-  original: lastSlot, lastEnd = slot, end
-  replacement: lastEnd = end
+  original: loaded.lastSlot = lastSlot.index
+  replacement: ''
   tests: TestWriteThatDestroysItsBlocksLosesNoSyncedEntry
 
 ResponsePrecedesSync:
@@ -196,7 +226,7 @@ StaleControlCellGivesOrders:
 
 LogChecksumIsIgnored:
   package: internal/storage/raftlog
-  original: 'binary.LittleEndian.Uint32(data[12:]) == checksum'
+  original: 'binary.LittleEndian.Uint32(data[recordChecksumOffset:]) == checksum'
   replacement: checksum != 0
   tests: TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState
 
