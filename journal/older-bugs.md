@@ -7,7 +7,7 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | Name | State | Detail |
 |---|---|---|
 | `recovery-loses-cutover` | Fixed | The control cell records each handover |
-| `promoted-lagging-standby` | Narrowed | The source withholds the garbage for the retention of its feed. Beyond that: [`promoted-lagging-standby`](../docs/reference/known-issues.md#promoted-lagging-standby) |
+| `promoted-lagging-standby` | Fixed | [No hold expires](bugs/lagging-standby.md), and a standby without one is not promoted by default |
 | `pause-lost-with-replicas` | Fixed | [Half of the nodes store a pause](bugs/pause-lost-with-replicas.md) |
 | `import-of-freed-or-shared-locations` | Argued | The file and the index are the same whether or not another system has freed an opaque location |
 | `redelivered-garbage-frees-reused-location` | Fixed | The gateway labels older blobs before it collects |

@@ -10,7 +10,6 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // bucketState is the role and the settings of one of the two buckets.
@@ -62,12 +61,11 @@ func countVersions(usage *cellindexv1.GetBucketUsageResponse) int64 {
 
 // fetchHistoryIDs returns those of the bucket's partitions. A recovery, which can lose writes, replaces one.
 func (r *replicator) fetchHistoryIDs(ctx context.Context, region *client.Client) ([]uint64, error) {
-	routes := routing.MustParseMap(region.Map())
-	partitions := routes.ListPartitions(routes.Hasher().Key(r.Account, r.Bucket))
+	partitions := region.ListPartitions(r.Account, r.Bucket)
 	ids := make([]uint64, len(partitions))
-	fetchID := func(ctx context.Context, i int, route routing.Route) error {
+	fetchID := func(ctx context.Context, i int, keys *cellindexv1.KeyRange) error {
 		response, err := r.callRegion(ctx, region, &cellindexv1.GetBucketRequest{
-			Account: r.Account, Bucket: r.Bucket, Key: route.Span.StartKey, OmitSpanTime: true,
+			Account: r.Account, Bucket: r.Bucket, Key: keys.Start, OmitSpanTime: true,
 		})
 		ids[i] = response.GetGetBucket().GetHistoryId()
 		return err

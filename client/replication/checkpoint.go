@@ -33,6 +33,8 @@ type checkpoint struct {
 	IsDemoted bool `json:"isDemoted,omitempty"`
 	// DemotedHistoryIDs are those of its partitions then. A recovery can undo later writes, and a later cutover.
 	DemotedHistoryIDs []uint64 `json:"demotedHistoryIds,omitempty"`
+	// IsHeld means that the owner has withheld every location that the standby references.
+	IsHeld bool `json:"isHeld,omitempty"`
 	// Cursor is empty until a copy begins.
 	Cursor []byte `json:"cursor,omitempty"`
 	// Until IsCopied, the keys below NextKey are copied.

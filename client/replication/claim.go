@@ -52,6 +52,11 @@ func (r *replicator) beginAttempt(ctx context.Context) (isComplete bool, _ error
 	if err != nil {
 		return false, err
 	}
+	if isReturned, err := r.returnSourceOfDeletedDestination(ctx, pair); err != nil {
+		return false, err
+	} else if isReturned {
+		return r.beginAttempt(ctx)
+	}
 	if r.Mode == CutOver && r.isReversed(pair.source) && pair.isDestinationPromoted() {
 		return true, r.confirmCutover(ctx, pair)
 	}
@@ -122,7 +127,7 @@ func (r *replicator) loadCheckpoint(ctx context.Context, pair bucketPair) error 
 		r.checkpoint = decodeCheckpoint(standby)
 		r.checkpoint.IsDemoted, r.checkpoint.DemotedHistoryIDs = false, nil
 	}
-	r.destinationID = pair.destination.BucketId
+	r.destinationID, r.destinationHolds = pair.destination.BucketId, nil
 	if err := r.adoptSource(ctx, pair); err != nil {
 		return err
 	}
@@ -153,7 +158,9 @@ func (r *replicator) adoptSource(ctx context.Context, pair bucketPair) error {
 				return err
 			}
 		}
-		r.checkpoint = checkpoint{SourceBucketID: pair.source.BucketId, MustBeEmpty: !r.Overwrite && standby == nil}
+		r.checkpoint = checkpoint{
+			SourceBucketID: pair.source.BucketId, MustBeEmpty: !r.Overwrite && standby == nil, IsHeld: !r.Overwrite,
+		}
 	}
 	r.checkpoint.SourceHistoryIDs, r.isSourceStandby = pair.sourceHistoryIDs, pair.source.Standby != nil
 	return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -86,8 +87,9 @@ func (r *replicator) cutOver(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", errNewAttempt, err)
 	}
 	for _, step := range []func(context.Context) error{
-		r.finishCatchingUp, r.prepareDemotion, r.applyLastChanges, r.demoteSource,
-		r.applyLastChanges, r.finishCatchingUp, r.compareUsage, r.releaseSourceGarbage, r.promoteDestination,
+		r.finishCatchingUp, r.passHolds, r.prepareDemotion, r.applyLastChanges, r.demoteSource,
+		r.applyLastChanges, r.finishCatchingUp, r.passHolds, r.compareUsage,
+		r.releaseSourceGarbage, r.promoteDestination,
 	} {
 		if err := step(ctx); err != nil {
 			return err
@@ -186,6 +188,33 @@ func (r *replicator) promoteSource(ctx context.Context, source *bucketState) err
 	return nil
 }
 
+// returnSourceOfDeletedDestination promotes a demoted source if the destination of its cutover has been deleted
+// without ever being promoted. That bucket has then freed no location, and its ID accepts no delayed promotion.
+func (r *replicator) returnSourceOfDeletedDestination(ctx context.Context, pair bucketPair) (isReturned bool, _ error) {
+	demoted := decodeCheckpoint(pair.source.Standby)
+	if r.Mode != CutOver || !r.isReversed(pair.source) || r.checkSourceRole(pair.source) != nil ||
+		demoted.SourceBucketID == pair.destination.GetBucketId() {
+		return false, nil
+	}
+	response, err := r.callRegion(ctx, r.Destination, &cellindexv1.GetBucketStandbyRequest{
+		Account: r.Account, Bucket: r.Bucket, DeletedBucketId: demoted.SourceBucketID,
+	})
+	if errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) || errors.Is(err, cellindexv1.Error_NOT_IMPLEMENTED) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	// A recovery of either bucket can have lost a promotion.
+	deleted := response.GetGetBucketStandby()
+	historyIDs, err := r.fetchHistoryIDs(ctx, r.Source)
+	if err != nil || deleted.DemotionCount != demoted.SourceDemotionCount ||
+		!slices.Contains(demoted.SourceHistoryIDs, deleted.HistoryId) ||
+		!containsAll(demoted.DemotedHistoryIDs, historyIDs) {
+		return false, err
+	}
+	return true, r.promoteSource(ctx, pair.source)
+}
+
 // cancelCutover follows a permanent failure. It fails unless the source is an owner afterwards.
 func (r *replicator) cancelCutover(ctx context.Context) error {
 	pair, err := r.fetchPair(ctx)
@@ -194,6 +223,9 @@ func (r *replicator) cancelCutover(ctx context.Context) error {
 	}
 	if pair.source.Standby == nil {
 		return nil
+	}
+	if isReturned, err := r.returnSourceOfDeletedDestination(ctx, pair); isReturned || err != nil {
+		return err
 	}
 	if err := r.addHistoryIDs(ctx, &pair); err != nil {
 		return err

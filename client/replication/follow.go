@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,9 @@ func (r *replicator) applyChanges(ctx context.Context, wait time.Duration) error
 			r.checkpoint.Cursor, r.synchronizedTime, hasMore = last.NextCursor, synchronizedTime, last.HasMore
 			r.reportProgress()
 		}
-		if err != nil {
+		if r.isOwnerDeleted(err) {
+			return cmp.Or(r.endHoldOfEmptyStandby(ctx), err)
+		} else if err != nil {
 			return r.restartCopyIfFeedIsLost(err)
 		}
 		if err := r.retryLockedKeys(ctx); err != nil {

@@ -4,15 +4,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // The source withholds the garbage of the changes that the standby can lack, so a promoted standby has its bytes.
+//
+// Invariant: while the stored checkpoint has IsHeld, the owner of the standby's locations has freed none of them,
+// unless an operator has released the hold.
 
 // A follower advances its hold after holdInterval if it has applied a change, and otherwise after idleHoldInterval.
 const (
@@ -23,43 +28,84 @@ const (
 // firstKey is the lowest object key.
 const firstKey = "\x00"
 
+// partitionHolds has the result of HoldGarbage for the first key of each partition.
+type partitionHolds map[string]*cellindexv1.HoldGarbageResponse
+
 // garbageHold is the state of one attempt's hold.
 type garbageHold struct {
-	// marks has the result of the last call for the first key of each partition. It is nil without a hold.
-	marks    map[string]uint64
-	callTime time.Time
+	// partitions is nil without a hold.
+	partitions partitionHolds
+	callTime   time.Time
 	// pendingCallCount further calls release the garbage of the last applied change: one marks, and one confirms.
 	pendingCallCount int
-	// Until the first advance, the hold can be an expired one of an earlier run.
-	hasAdvanced bool
+	// isInOwner means that the source has been an owner since it has had the hold.
+	isInOwner bool
 }
 
-// beginHold holds all garbage of the source, unless the standby has a hold. It requires an enabled feed.
+// IsHeld reports whether the owner of standby's locations has withheld all that standby references. It is true
+// for a standby of another kind of writer, which must ensure that itself.
+func IsHeld(standby *cellindexv1.BucketStandby) bool {
+	decoded := decodeCheckpoint(standby)
+	// A cutover promotes its destination only after it has ended WITHHOLD.
+	return decoded.IsHeld || decoded.SourceBucketID == "" ||
+		standby.GetEarlierGarbage() == cellindexv1.BucketStandby_WITHHOLD
+}
+
+// beginHold holds all garbage of the source, unless the standby has a hold.
 func (r *replicator) beginHold(ctx context.Context) error {
 	r.hold = garbageHold{callTime: time.Now(), pendingCallCount: 2}
-	// A demoted source withholds all its garbage, and a node without revisions lacks the method.
-	if r.endsWritePause || !r.hasSourceRevision {
+	if r.endsWritePause { // A demoted source withholds all its garbage.
 		return nil
 	}
-	err := r.holdPartitions(ctx)
-	// The leader of a later partition can be such a node. It finds no body in the request.
-	if errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT) || errors.Is(err, cellindexv1.Error_NOT_IMPLEMENTED) ||
-		errors.Is(err, cellindexv1.Error_PERMISSION_DENIED) {
-		r.Logger.Warn("the source frees the bytes of a lagging standby after its grace period", "error", err)
-		return nil
+	err := r.createHold(ctx)
+	if r.checkpoint.IsHeld && !r.hold.isInOwner && !r.isTemporary(err) {
+		r.checkpoint.IsHeld, r.isCheckpointStored = false, false
+		err = cmp.Or(err, r.putCheckpoint(ctx, &cellindexv1.PutBucketStandbyRequest{IfWriterId: r.writerID}))
 	}
 	return err
 }
 
+// createHold also returns nil if the replication may continue without a hold.
+func (r *replicator) createHold(ctx context.Context) error {
+	if !r.hasSourceRevision { // Such a node lacks the method.
+		return nil
+	}
+	err := r.holdPartitions(ctx)
+	isRefused := errors.Is(err, cellindexv1.Error_PERMISSION_DENIED) ||
+		errors.Is(err, cellindexv1.Error_PRECONDITION_FAILED)
+	switch {
+	case isRefused && !r.AcceptFreedLocations:
+		return fmt.Errorf("%w: the source cannot hold its garbage for the standby: %s. Correct that, or pass "+
+			"--accept-freed-locations", ErrRefused, cellindexv1.AsError(err).Message)
+	// The leader of a later partition can be a node without the method. It finds no body in the request.
+	case isRefused, errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT),
+		errors.Is(err, cellindexv1.Error_NOT_IMPLEMENTED):
+		r.Logger.Warn("the source frees the bytes of a lagging standby after its grace period", "error", err)
+		return nil
+	case err != nil:
+		return err
+	}
+	source, err := r.fetchValidSource(ctx)
+	// A cutover passes on only the holds that precede its demotion.
+	isPassedOn := r.checkpoint.IsHeld && r.checkpoint.IsCopied && decodeCheckpoint(source.GetStandby()).IsDemoted
+	r.hold.isInOwner = err == nil && (!r.isSourceStandby || isPassedOn)
+	return err
+}
+
+// recordCatchUp follows a pass over the feed with a complete copy.
+func (r *replicator) recordCatchUp() {
+	if r.hold.isInOwner && !r.checkpoint.IsHeld && len(r.checkpoint.LockedKeys) == 0 {
+		r.checkpoint.IsHeld, r.isCheckpointStored = true, false
+	}
+}
+
 // advanceHoldIfDue requires that the standby has caught up since the last call of holdPartitions.
 func (r *replicator) advanceHoldIfDue(ctx context.Context) error {
-	isIdle := r.hold.pendingCallCount == 0 || r.hold.marks == nil
+	isIdle := r.hold.pendingCallCount == 0 || r.hold.partitions == nil
 	switch age := time.Since(r.hold.callTime); {
-	case r.hold.marks != nil && !r.hold.hasAdvanced:
-		return r.advanceHold(ctx)
 	case age < holdInterval || (isIdle && age < idleHoldInterval):
 		return nil
-	case r.hold.marks == nil:
+	case r.hold.partitions == nil:
 		return r.beginHold(ctx)
 	default:
 		return r.advanceHold(ctx)
@@ -68,53 +114,106 @@ func (r *replicator) advanceHoldIfDue(ctx context.Context) error {
 
 // advanceHold has the same requirement.
 func (r *replicator) advanceHold(ctx context.Context) error {
-	if r.hold.marks == nil || len(r.checkpoint.LockedKeys) > 0 {
+	if r.hold.partitions == nil || len(r.checkpoint.LockedKeys) > 0 {
 		return nil
 	}
 	// The next attempt repeats the changes after the stored cursor.
 	if err := r.storeCheckpoint(ctx); err != nil {
 		return err
 	}
-	err := r.holdPartitions(ctx)
-	// A hold ends with its bucket. The feed can still have the bucket's last changes, which a new attempt cannot read.
-	if r.Mode == Follow && errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) {
-		r.hold.callTime = time.Now()
+	r.hold.isInOwner = r.hold.isInOwner || !r.isSourceStandby
+	// The feed of a replaced source can still have its last changes, which a new attempt cannot read.
+	if err := r.holdPartitions(ctx); !r.isOwnerDeleted(err) {
+		return err
+	}
+	r.hold.callTime = time.Now()
+	return nil
+}
+
+// endHoldOfEmptyStandby follows the last changes of a deleted source. A later bucket would inherit its hold.
+func (r *replicator) endHoldOfEmptyStandby(ctx context.Context) error {
+	if r.hold.partitions == nil {
 		return nil
 	}
-	return err
+	r.hold.partitions = partitionHolds{} // The standby has not caught up with the last marks.
+	if err := r.holdPartitions(ctx); err != nil {
+		return err
+	}
+	if usage, err := r.fetchUsage(ctx, r.Destination); err != nil || countVersions(usage) > 0 {
+		return err
+	}
+	return r.advanceHold(ctx)
 }
 
 // holdPartitions confirms the last marks, and takes new ones.
 func (r *replicator) holdPartitions(ctx context.Context) error {
-	routes := routing.MustParseMap(r.Source.Map())
-	partitions := routes.ListPartitions(routes.Hasher().Key(r.Account, r.Bucket))
+	request := &cellindexv1.HoldGarbageRequest{BucketId: r.checkpoint.SourceBucketID, Standby: r.nameDestination()}
+	partitions, err := r.sendHold(ctx, r.Source, request, r.hold.partitions)
+	if err != nil {
+		return err
+	}
+	for _, response := range partitions {
+		if response.HasEnded { // A restore can bring the bucket back, and the next attempt then holds it again.
+			return fmt.Errorf("%w: the source has been deleted", errNewAttempt)
+		}
+	}
+	r.hold.partitions, r.hold.callTime = partitions, time.Now()
+	r.hold.pendingCallCount = max(r.hold.pendingCallCount-1, 0)
+	return nil
+}
+
+// passHolds gives the destination of a cutover a hold for each other standby of the source.
+func (r *replicator) passHolds(ctx context.Context) error {
+	for _, standby := range r.sourceHolds {
+		if standby == r.nameDestination() || slices.Contains(r.destinationHolds, standby) {
+			continue
+		}
+		request := &cellindexv1.HoldGarbageRequest{BucketId: r.destinationID, Standby: standby}
+		if _, err := r.sendHold(ctx, r.Destination, request, nil); err != nil {
+			return fmt.Errorf("pass the hold of %s to the destination: %w", standby, err)
+		}
+		r.destinationHolds = append(r.destinationHolds, standby)
+	}
+	return nil
+}
+
+// ReleaseHold ends the hold of the named standby, which must never be promoted afterwards. It returns the standbys
+// of all holds that the bucket had before. The bucket may have been deleted. After a failure, call it again.
+func ReleaseHold(ctx context.Context, region *client.Client, account, bucket, standby string) ([]string, error) {
+	r := &replicator{Config: Config{Account: account, Bucket: bucket}}
+	partitions, err := r.sendHold(ctx, region, &cellindexv1.HoldGarbageRequest{Standby: standby, Release: true}, nil)
+	var standbys []string
+	for _, response := range partitions {
+		standbys = append(standbys, response.EarlierHolds...)
+	}
+	slices.Sort(standbys)
+	return slices.Compact(standbys), err
+}
+
+// sendHold sends a copy of template to each partition, with the mark of earlier.
+func (r *replicator) sendHold(
+	ctx context.Context, region *client.Client, template *cellindexv1.HoldGarbageRequest, earlier partitionHolds,
+) (partitionHolds, error) {
 	var mutex sync.Mutex
-	marks := map[string]uint64{}
-	holdRoute := func(ctx context.Context, _ int, route routing.Route) error {
+	partitions := partitionHolds{}
+	holdRange := func(ctx context.Context, _ int, keys *cellindexv1.KeyRange) error {
 		// The map can lack a split.
-		for key := cmp.Or(route.Span.StartKey, firstKey); ; {
-			response, err := r.callRegion(ctx, r.Source, &cellindexv1.HoldGarbageRequest{
-				Account: r.Account, Bucket: r.Bucket, BucketId: r.checkpoint.SourceBucketID,
-				Key: key, Standby: r.nameDestination(), ReplicatedMark: r.hold.marks[key],
-			})
+		for key := cmp.Or(keys.Start, firstKey); ; {
+			request := template.CloneVT()
+			request.Account, request.Bucket = r.Account, r.Bucket
+			request.Key, request.ReplicatedMark = key, earlier[key].GetMark()
+			response, err := r.callRegion(ctx, region, request)
 			if err != nil {
 				return err
 			}
 			mutex.Lock()
-			marks[key] = response.GetHoldGarbage().Mark
+			partitions[key] = response.GetHoldGarbage()
 			mutex.Unlock()
-			key = response.GetHoldGarbage().EndKey
-			if key == "" || (route.Span.EndKey != "" && key >= route.Span.EndKey) {
+			if key = response.GetHoldGarbage().EndKey; key == "" || !keys.Contains(key) {
 				return nil
 			}
 		}
 	}
-	err := concurrent.ForEach(ctx, maxCallCount, partitions, holdRoute)
-	if err == nil {
-		r.hold = garbageHold{
-			marks: marks, callTime: time.Now(), pendingCallCount: max(r.hold.pendingCallCount-1, 0),
-			hasAdvanced: r.hold.marks != nil,
-		}
-	}
-	return err
+	err := concurrent.ForEach(ctx, maxCallCount, region.ListPartitions(r.Account, r.Bucket), holdRange)
+	return partitions, err
 }

@@ -45,6 +45,9 @@ type Config struct {
 	// Overwrite accepts a destination with versions that are no copy of this source, or that a recovery of the
 	// source can have lost, and deletes them. It applies only to the state at the start of the run.
 	Overwrite bool
+	// AcceptFreedLocations continues if the source refuses to hold its garbage for the standby, as it does without
+	// write access. IsHeld is then false.
+	AcceptFreedLocations bool
 	// ReportProgress, if set, is called after each batch and each failure, on the goroutine of Run.
 	ReportProgress func(Progress)
 	// Logger defaults to slog.Default().
@@ -104,6 +107,8 @@ type replicator struct {
 	hasUsageDiffered                   bool
 	hold                               garbageHold
 	hasChanged                         atomic.Bool
+	// sourceHolds is from the last read of the source. This attempt has given the destination destinationHolds.
+	sourceHolds, destinationHolds []string
 	// hasSeenSource is set once the source has existed.
 	hasSeenSource bool
 	// isCheckpointStored is false once checkpoint has progressed beyond encodedCheckpoint.
@@ -188,7 +193,7 @@ func (r *replicator) runAttempt(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.restartCopyIfFeedIsLost(r.beginHold(ctx)); err != nil {
+	if err := r.beginHold(ctx); err != nil {
 		return err
 	}
 	if err := r.retryLockedKeys(ctx); err != nil {
@@ -202,6 +207,9 @@ func (r *replicator) runAttempt(ctx context.Context) error {
 		}
 		if err := r.applyChanges(ctx, wait); err != nil {
 			return err
+		}
+		if r.checkpoint.IsCopied {
+			r.recordCatchUp()
 		}
 		switch {
 		case !r.checkpoint.IsCopied:
@@ -241,7 +249,11 @@ func (r *replicator) reportProgress() {
 func (r *replicator) nameSource() string      { return r.nameBucketIn(r.Source) }
 func (r *replicator) nameDestination() string { return r.nameBucketIn(r.Destination) }
 
-// nameBucketIn returns a BucketStandby.source.
 func (r *replicator) nameBucketIn(region *client.Client) string {
-	return fmt.Sprintf("%s/%s in region %s", r.Account, r.Bucket, region.Map().RegionId)
+	return NameBucket(region, r.Account, r.Bucket)
+}
+
+// NameBucket returns the name of a bucket in a BucketStandby.source, and in a hold.
+func NameBucket(region *client.Client, account, bucket string) string {
+	return fmt.Sprintf("%s/%s in region %s", account, bucket, region.Map().RegionId)
 }

@@ -54,6 +54,7 @@ func (r *replicator) fetchValidSource(ctx context.Context) (*bucketState, error)
 		return nil, errSourceReplaced
 	}
 	r.isSourceStandby, r.hasSourceRevision = source.Standby != nil, source.Revision != nil
+	r.sourceHolds = source.Holds
 	return source, r.checkSourceRole(source)
 }
 

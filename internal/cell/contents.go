@@ -18,10 +18,6 @@ const scanPauseFactor = 500
 // stoppedStandbyAge is the time after which a standby's hold that does not advance is a problem.
 const stoppedStandbyAge = 10 * time.Minute
 
-func (r *Retention) getChangeRetention() time.Duration {
-	return GetChangeFeedSettings(r.Settings()).Retention.AsDuration()
-}
-
 // ContentScanner counts the buckets, records and garbage of a cell.
 type ContentScanner struct {
 	store        *storage.Store
@@ -31,7 +27,6 @@ type ContentScanner struct {
 	requestMaintenance func(routing.Position)
 	// recordChangeBytes gets the total size of the change feeds, and must not block.
 	recordChangeBytes func(int64)
-	retention         *Retention
 
 	latest atomic.Pointer[peerpb.CellContents]
 	// nextScanTime is accessed only by scanIfDue.
@@ -80,10 +75,10 @@ func (s *ContentScanner) addSpanContents(contents *peerpb.CellContents, record o
 			int64(s.readClock()+record.GetElapsedTimeOffset()-garbage.OldestTime),
 		)
 	}
-	now, changeRetention := s.readClock()+record.GetElapsedTimeOffset(), s.retention.getChangeRetention()
+	now := s.readClock() + record.GetElapsedTimeOffset()
 	return index.ScanBuckets(view, record.Span, func(bucket index.BucketSummary) {
-		if bucket.HasGarbageHoldWithin(now-changeRetention, now-stoppedStandbyAge) {
-			contents.StoppedStandbySource = describeBucket(bucket, bucket.Partition)
+		if standby := bucket.FindStoppedStandby(now - stoppedStandbyAge); standby != "" {
+			contents.StoppedStandbySource, contents.StoppedStandby = describeBucket(bucket, bucket.Partition), standby
 		}
 		addBucket(contents, bucket, record.Span.ClipToBucket(bucket.Key))
 		contents.ChangeBytes += bucket.ChangeBytes

@@ -43,7 +43,7 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 	trimmer := &changeTrimmer{retention: retention, partitions: partitions, checkRequests: make(chan struct{}, 1)}
 	contents := &ContentScanner{
 		store: store, getOwnership: l.applied.Load, readClock: l.readClock,
-		requestMaintenance: partitions.requestMaintenance, recordChangeBytes: trimmer.recordCount, retention: retention,
+		requestMaintenance: partitions.requestMaintenance, recordChangeBytes: trimmer.recordCount,
 	}
 	return leaderParts{
 		clocks:    clocks,

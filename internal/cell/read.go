@@ -107,7 +107,6 @@ func (l *Leader) evaluateReads(
 		switch index.GetTimeSource(call.Request) {
 		case index.DeliveryTime:
 			scope.GarbageGracePeriod = l.getReleaseDelay(record, now)
-			scope.ChangeRetention = l.Retention.getChangeRetention()
 		case index.OrphanTime:
 			scope.Time = record.GetEarlierTime(loggedTime, l.getReleaseDelay(record, loggedTime))
 			historyID := call.Request.GetResolveLocation().GetHistoryId()

@@ -10,6 +10,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/client/replication"
+	"github.com/vokara/cellindex/internal/base/shell"
 )
 
 func newBucketDeleteStandbyCommand(env *environment) *cobra.Command {
@@ -25,8 +26,10 @@ func newBucketDeleteStandbyCommand(env *environment) *cobra.Command {
 		case err != nil:
 			return err
 		}
-		return printResult(env, &cellindexv1.DeleteBucketResponse{},
-			printLine("Deleted the standby "+address.formatBucket()))
+		operands := []string{address.formatBucket(), replication.NameBucket(region, address.account, address.bucket)}
+		return printResult(env, &cellindexv1.DeleteBucketResponse{}, printLine("Deleted the standby "+operands[0]+
+			". If it was replicated to, run this in its source's region: "+
+			shell.FormatCommand("", "bucket release-hold", operands, "--confirm")))
 	}
 	command := &cobra.Command{
 		Use:   "delete-standby " + string(bucketAddress),

@@ -12,7 +12,7 @@ import (
 )
 
 func newBucketPromoteCommand(env *environment) *cobra.Command {
-	isConfirmed := false
+	isConfirmed, acceptsFreedLocations := false, false
 	promoteBucket := func(ctx context.Context, region *client.Client, address dataAddress) error {
 		state, err := region.GetBucketStandby(ctx,
 			&cellindexv1.GetBucketStandbyRequest{Account: address.account, Bucket: address.bucket})
@@ -24,6 +24,10 @@ func newBucketPromoteCommand(env *environment) *cobra.Command {
 				printLine(address.formatBucket()+" is no standby"))
 		case !isConfirmed:
 			return withExitCode(exitRefused, explainPromotion(address, state))
+		case !replication.IsHeld(state.Standby) && !acceptsFreedLocations:
+			return withExitCode(exitRefused, fmt.Errorf(`promotion refused: %s has no hold in its owner,
+which can have freed the bytes of the versions that it has replaced or deleted since. Nothing was changed.
+Replicate from the owner first. If that is lost, pass --accept-freed-locations`, address.formatBucket()))
 		}
 		request := &cellindexv1.PutBucketStandbyRequest{
 			Account: address.account, Bucket: address.bucket, BucketId: state.BucketId,
@@ -50,6 +54,7 @@ Without --confirm, the command states the risks and exits 3.`,
 		RunE:    newDataRunner(env, bucketAddress, promoteBucket),
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "Promote although the source can have later writes")
+	addFreedLocationsFlag(command, &acceptsFreedLocations)
 	return command
 }
 

@@ -20,6 +20,7 @@ type replicateOptions struct {
 	// destination has the settings of the --to flags.
 	destination                   environment
 	follows, cutsOver, overwrites bool
+	acceptsFreedLocations         bool
 }
 
 func newBucketReplicateCommand(env *environment) *cobra.Command {
@@ -33,7 +34,8 @@ func newBucketReplicateCommand(env *environment) *cobra.Command {
 		Long: `Copy a bucket to a standby with the same name in another region, and apply its change feed,
 which the command enables. It exits once the standby has caught up. The standby is
 read-only and frees no location. It stores the progress, so run the same command again
-after any interruption.
+after any interruption. The source holds the garbage that the standby can reference,
+until the next run or 'bucket release-hold'.
 
 --cutover then makes the source a standby, and promotes the destination, which takes
 over the writes and the garbage. Open multipart uploads are not copied.
@@ -57,6 +59,8 @@ The command refuses a destination that has other data, unless --overwrite is set
 	flags.BoolVar(&options.cutsOver, "cutover", false, "Move the writes and the garbage to the destination")
 	flags.BoolVar(&options.overwrites, "overwrite", false,
 		"Delete the versions of a destination that is no standby of this bucket")
+	flags.BoolVar(&options.acceptsFreedLocations, "accept-freed-locations", false,
+		"Continue if the source refuses to hold its garbage for the standby, as without write access")
 	_ = command.MarkFlagRequired("to-endpoints") // The flag exists.
 	command.MarkFlagsMutuallyExclusive("follow", "cutover")
 	return command
@@ -92,6 +96,7 @@ func (o *replicateOptions) replicateBucket(
 	config := replication.Config{
 		Source: source, Destination: destination, Account: address.account, Bucket: address.bucket,
 		Overwrite: o.overwrites, ReportProgress: newReplicationPrinter(env), Logger: env.logger,
+		AcceptFreedLocations: o.acceptsFreedLocations,
 	}
 	if o.follows {
 		config.Mode = replication.Follow

@@ -40,6 +40,7 @@ func newCommands(env *environment) []*cobra.Command {
 			newBucketPromoteCommand(env),
 			newBucketConfirmOwnersCommand(env),
 			newBucketDeleteStandbyCommand(env),
+			newBucketReleaseHoldCommand(env),
 		),
 		newGroupCommand("object", "Write, read, list and delete object metadata",
 			newObjectPutCommand(env),

@@ -13,4 +13,4 @@ expired, and the follower stopped in those 5 s, the source freed locations that 
 | Treat an expired hold as absent | The retention is known to the leader's reads, but not to the evaluation of a write |
 | Renew the hold with each call without a mark | A run that never catches up would hold garbage for ever, without `standby_stopped` |
 
-**Test.** `TestFollowerRenewsAnExpiredHoldOnceItHasCaughtUp` failed before the fix.
+**Since then** [no hold expires](lagging-standby.md), so this fix and its test were deleted.

@@ -255,6 +255,32 @@ func TestCommandsRefuseASecondOwner(t *testing.T) {
 	require.Contains(t, source.RunCLI("object", "get", bucketName+"/k").Stderr, "does not exist")
 }
 
+func TestFormerSourceIsPromotedOnlyWithAHold(t *testing.T) {
+	t.Parallel()
+	p := startRegions(t, 1)
+	source, destination := p.regions[0], p.regions[1]
+	source.RequireCLI("bucket", "create", bucketName)
+	source.RequireCLI("object", "put", bucketName+"/k", "--location", "A")
+	source.RequireCLI(p.buildCommand("--cutover")...)
+	result := source.RunCLI("bucket", "promote", bucketName, "--confirm")
+	require.Equal(t, devcluster.RefusalExitCode, result.ExitCode, result.Stderr)
+	require.Contains(t, result.Stderr, "has no hold")
+
+	slices.Reverse(p.regions[:])
+	destination.RequireCLI(p.buildCommand()...)
+	source.RequireCLI("bucket", "promote", bucketName, "--confirm")
+	standby := bucketName + " in region " + p.clients[0].Map().RegionId
+	for _, arguments := range [][]string{{standby}, {"misspelled", "--confirm"}} {
+		result = destination.RunCLI(append([]string{"bucket", "release-hold", bucketName}, arguments...)...)
+		require.Equal(t, devcluster.RefusalExitCode, result.ExitCode, result.Stderr)
+		require.Contains(t, result.Stderr, standby)
+	}
+	for _, expected := range []string{"true", "false"} {
+		output := destination.RequireCLI("bucket", "release-hold", bucketName, standby, "--confirm", "--output", "json")
+		require.Contains(t, output, expected)
+	}
+}
+
 // These are the steps of docs/using/bucket-replication.md.
 func TestMigrationFromAnotherIndexIntoASplitBucket(t *testing.T) {
 	t.Parallel()

@@ -411,11 +411,14 @@ func (*PutBucketStandbyResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetBucketStandbyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Bucket        string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// If set, the call describes the last bucket with this name that was deleted as a standby, and fails with
+	// NO_SUCH_BUCKET unless that had this ID. The response then has only bucket_id, demotion_count and history_id.
+	DeletedBucketId string `protobuf:"bytes,3,opt,name=deleted_bucket_id,json=deletedBucketId,proto3" json:"deleted_bucket_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetBucketStandbyRequest) Reset() {
@@ -462,6 +465,13 @@ func (x *GetBucketStandbyRequest) GetBucket() string {
 	return ""
 }
 
+func (x *GetBucketStandbyRequest) GetDeletedBucketId() string {
+	if x != nil {
+		return x.DeletedBucketId
+	}
+	return ""
+}
+
 type GetBucketStandbyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent unless the bucket is a standby.
@@ -478,7 +488,11 @@ type GetBucketStandbyResponse struct {
 	// been promoted, and have passed its locations to a third bucket.
 	IsRoleUnconfirmed bool `protobuf:"varint,6,opt,name=is_role_unconfirmed,json=isRoleUnconfirmed,proto3" json:"is_role_unconfirmed,omitempty"`
 	// BucketConfiguration.revision. A node before protocol version 6 omits it.
-	Revision      *uint64 `protobuf:"varint,7,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	Revision *uint64 `protobuf:"varint,7,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	// The HoldGarbageRequest.standby of each hold in the first partition.
+	Holds []string `protobuf:"bytes,8,rep,name=holds,proto3" json:"holds,omitempty"`
+	// That of the first partition, which decides the role.
+	HistoryId     uint64 `protobuf:"fixed64,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,8 +576,22 @@ func (x *GetBucketStandbyResponse) GetRevision() uint64 {
 	return 0
 }
 
-// HoldGarbageRequest needs a bucket with a change feed. A new hold covers all garbage of the partition. It ends
-// if it has not advanced for the feed's retention, if the feed is disabled, and after a cutover to its standby.
+func (x *GetBucketStandbyResponse) GetHolds() []string {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *GetBucketStandbyResponse) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+// HoldGarbageRequest creates or advances a hold. A new one covers all garbage of the partition. It never expires.
+// It ends with release, with a cutover to its standby, and once it has passed the deletion of its bucket.
 type HoldGarbageRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Account        string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -574,12 +602,14 @@ type HoldGarbageRequest struct {
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// Selects the partition.
 	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
-	// Names the standby, like a BucketStandby.source. A partition keeps the 8 holds that have advanced last.
+	// Names the standby, like a BucketStandby.source. A 17th hold fails with PRECONDITION_FAILED.
 	Standby string `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	// 0, or the mark of an earlier call with this key. The standby has every change from before that call.
 	ReplicatedMark uint64 `protobuf:"varint,8,opt,name=replicated_mark,json=replicatedMark,proto3" json:"replicated_mark,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Ends the hold, also in a deleted bucket. The standby must never be promoted afterwards.
+	Release       bool `protobuf:"varint,9,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldGarbageRequest) Reset() {
@@ -675,11 +705,22 @@ func (x *HoldGarbageRequest) GetReplicatedMark() uint64 {
 	return 0
 }
 
+func (x *HoldGarbageRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
 type HoldGarbageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mark  uint64                 `protobuf:"varint,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The first key of the next partition, or empty.
-	EndKey        string `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	EndKey string `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// The standby of each hold that the partition had before the call.
+	EarlierHolds []string `protobuf:"bytes,3,rep,name=earlier_holds,json=earlierHolds,proto3" json:"earlier_holds,omitempty"`
+	// The partition has no hold of the request's standby after the call.
+	HasEnded      bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,6 +769,20 @@ func (x *HoldGarbageResponse) GetEndKey() string {
 	return ""
 }
 
+func (x *HoldGarbageResponse) GetEarlierHolds() []string {
+	if x != nil {
+		return x.EarlierHolds
+	}
+	return nil
+}
+
+func (x *HoldGarbageResponse) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
 var File_api_cellindex_v1_replication_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_replication_proto_rawDesc = "" +
@@ -773,10 +828,11 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\vif_revision\x18\t \x01(\x04H\x00R\n" +
 	"ifRevision\x88\x01\x01B\x0e\n" +
 	"\f_if_revision\"\x1a\n" +
-	"\x18PutBucketStandbyResponse\"K\n" +
+	"\x18PutBucketStandbyResponse\"w\n" +
 	"\x17GetBucketStandbyRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
-	"\x06bucket\x18\x02 \x01(\tR\x06bucket\"\xe8\x02\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12*\n" +
+	"\x11deleted_bucket_id\x18\x03 \x01(\tR\x0fdeletedBucketId\"\x9d\x03\n" +
 	"\x18GetBucketStandbyResponse\x125\n" +
 	"\astandby\x18\x01 \x01(\v2\x1b.cellindex.v1.BucketStandbyR\astandby\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\tR\bbucketId\x12G\n" +
@@ -784,8 +840,11 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\x0edemotion_count\x18\x04 \x01(\x04R\rdemotionCount\x12*\n" +
 	"\x11has_lost_demotion\x18\x05 \x01(\bR\x0fhasLostDemotion\x12.\n" +
 	"\x13is_role_unconfirmed\x18\x06 \x01(\bR\x11isRoleUnconfirmed\x12\x1f\n" +
-	"\brevision\x18\a \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
-	"\t_revision\"\x9f\x02\n" +
+	"\brevision\x18\a \x01(\x04H\x00R\brevision\x88\x01\x01\x12\x14\n" +
+	"\x05holds\x18\b \x03(\tR\x05holds\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\t \x01(\x06R\thistoryIdB\v\n" +
+	"\t_revision\"\xb9\x02\n" +
 	"\x12HoldGarbageRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -797,10 +856,13 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x18\n" +
 	"\astandby\x18\a \x01(\tR\astandby\x12'\n" +
-	"\x0freplicated_mark\x18\b \x01(\x04R\x0ereplicatedMark\"B\n" +
+	"\x0freplicated_mark\x18\b \x01(\x04R\x0ereplicatedMark\x12\x18\n" +
+	"\arelease\x18\t \x01(\bR\arelease\"\x84\x01\n" +
 	"\x13HoldGarbageResponse\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x04R\x04mark\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\tR\x06endKeyB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\aend_key\x18\x02 \x01(\tR\x06endKey\x12#\n" +
+	"\rearlier_holds\x18\x03 \x03(\tR\fearlierHolds\x12\x1b\n" +
+	"\thas_ended\x18\x04 \x01(\bR\bhasEndedB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_replication_proto_rawDescOnce sync.Once

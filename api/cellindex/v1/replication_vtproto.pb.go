@@ -122,6 +122,7 @@ func (m *GetBucketStandbyRequest) CloneVT() *GetBucketStandbyRequest {
 	r := new(GetBucketStandbyRequest)
 	r.Account = m.Account
 	r.Bucket = m.Bucket
+	r.DeletedBucketId = m.DeletedBucketId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -144,9 +145,15 @@ func (m *GetBucketStandbyResponse) CloneVT() *GetBucketStandbyResponse {
 	r.DemotionCount = m.DemotionCount
 	r.HasLostDemotion = m.HasLostDemotion
 	r.IsRoleUnconfirmed = m.IsRoleUnconfirmed
+	r.HistoryId = m.HistoryId
 	if rhs := m.Revision; rhs != nil {
 		tmpVal := *rhs
 		r.Revision = &tmpVal
+	}
+	if rhs := m.Holds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Holds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -173,6 +180,7 @@ func (m *HoldGarbageRequest) CloneVT() *HoldGarbageRequest {
 	r.Key = m.Key
 	r.Standby = m.Standby
 	r.ReplicatedMark = m.ReplicatedMark
+	r.Release = m.Release
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -191,6 +199,12 @@ func (m *HoldGarbageResponse) CloneVT() *HoldGarbageResponse {
 	r := new(HoldGarbageResponse)
 	r.Mark = m.Mark
 	r.EndKey = m.EndKey
+	r.HasEnded = m.HasEnded
+	if rhs := m.EarlierHolds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EarlierHolds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -362,6 +376,9 @@ func (this *GetBucketStandbyRequest) EqualVT(that *GetBucketStandbyRequest) bool
 	if this.Bucket != that.Bucket {
 		return false
 	}
+	if this.DeletedBucketId != that.DeletedBucketId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -397,6 +414,18 @@ func (this *GetBucketStandbyResponse) EqualVT(that *GetBucketStandbyResponse) bo
 		return false
 	}
 	if p, q := this.Revision, that.Revision; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if len(this.Holds) != len(that.Holds) {
+		return false
+	}
+	for i, vx := range this.Holds {
+		vy := that.Holds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -439,6 +468,9 @@ func (this *HoldGarbageRequest) EqualVT(that *HoldGarbageRequest) bool {
 	if this.ReplicatedMark != that.ReplicatedMark {
 		return false
 	}
+	if this.Release != that.Release {
+		return false
+	}
 	if this.HistoryId != that.HistoryId {
 		return false
 	}
@@ -462,6 +494,18 @@ func (this *HoldGarbageResponse) EqualVT(that *HoldGarbageResponse) bool {
 		return false
 	}
 	if this.EndKey != that.EndKey {
+		return false
+	}
+	if len(this.EarlierHolds) != len(that.EarlierHolds) {
+		return false
+	}
+	for i, vx := range this.EarlierHolds {
+		vy := that.EarlierHolds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.HasEnded != that.HasEnded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -849,6 +893,13 @@ func (m *GetBucketStandbyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DeletedBucketId) > 0 {
+		i -= len(m.DeletedBucketId)
+		copy(dAtA[i:], m.DeletedBucketId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeletedBucketId)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.Bucket) > 0 {
 		i -= len(m.Bucket)
 		copy(dAtA[i:], m.Bucket)
@@ -895,6 +946,21 @@ func (m *GetBucketStandbyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x49
+	}
+	if len(m.Holds) > 0 {
+		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Holds[iNdEx])
+			copy(dAtA[i:], m.Holds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holds[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if m.Revision != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Revision))
@@ -994,6 +1060,16 @@ func (m *HoldGarbageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
+	if m.Release {
+		i--
+		if m.Release {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ReplicatedMark != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicatedMark))
 		i--
@@ -1078,6 +1154,25 @@ func (m *HoldGarbageResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasEnded {
+		i--
+		if m.HasEnded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.EarlierHolds) > 0 {
+		for iNdEx := len(m.EarlierHolds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.EarlierHolds[iNdEx])
+			copy(dAtA[i:], m.EarlierHolds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierHolds[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.EndKey) > 0 {
 		i -= len(m.EndKey)
@@ -1244,6 +1339,10 @@ func (m *GetBucketStandbyRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.DeletedBucketId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1277,6 +1376,15 @@ func (m *GetBucketStandbyResponse) SizeVT() (n int) {
 	}
 	if m.Revision != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Revision))
+	}
+	if len(m.Holds) > 0 {
+		for _, s := range m.Holds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HistoryId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1318,6 +1426,9 @@ func (m *HoldGarbageRequest) SizeVT() (n int) {
 	if m.ReplicatedMark != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicatedMark))
 	}
+	if m.Release {
+		n += 2
+	}
 	if m.HistoryId != 0 {
 		n += 10
 	}
@@ -1337,6 +1448,15 @@ func (m *HoldGarbageResponse) SizeVT() (n int) {
 	l = len(m.EndKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.EarlierHolds) > 0 {
+		for _, s := range m.EarlierHolds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HasEnded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2310,6 +2430,38 @@ func (m *GetBucketStandbyRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Bucket = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedBucketId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeletedBucketId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2544,6 +2696,48 @@ func (m *GetBucketStandbyResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Revision = &v
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Holds = append(m.Holds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2825,6 +3019,26 @@ func (m *HoldGarbageRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Release = bool(v != 0)
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
@@ -2937,6 +3151,58 @@ func (m *HoldGarbageResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EndKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierHolds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierHolds = append(m.EarlierHolds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEnded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEnded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

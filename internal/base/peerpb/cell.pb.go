@@ -1449,8 +1449,10 @@ type CellContents struct {
 	ChangeBytes int64 `protobuf:"varint,50,opt,name=change_bytes,json=changeBytes,proto3" json:"change_bytes,omitempty"`
 	// One bucket whose garbage waits for a standby that has long ceased to advance, if there is any.
 	StoppedStandbySource *BucketSize `protobuf:"bytes,51,opt,name=stopped_standby_source,json=stoppedStandbySource,proto3" json:"stopped_standby_source,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The name of that standby.
+	StoppedStandby string `protobuf:"bytes,52,opt,name=stopped_standby,json=stoppedStandby,proto3" json:"stopped_standby,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CellContents) Reset() {
@@ -1565,6 +1567,13 @@ func (x *CellContents) GetStoppedStandbySource() *BucketSize {
 		return x.StoppedStandbySource
 	}
 	return nil
+}
+
+func (x *CellContents) GetStoppedStandby() string {
+	if x != nil {
+		return x.StoppedStandby
+	}
+	return ""
 }
 
 type BucketSize struct {
@@ -1796,7 +1805,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
-	"read_cores\x18\x04 \x01(\x01R\treadCores\"\xe0\x04\n" +
+	"read_cores\x18\x04 \x01(\x01R\treadCores\"\x89\x05\n" +
 	"\fCellContents\x12!\n" +
 	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x03R\vobjectCount\x12!\n" +
@@ -1811,7 +1820,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"partitions\x18  \x03(\v2\x1d.cellindex.peer.v1.BucketSizeR\n" +
 	"partitions\x12!\n" +
 	"\fchange_bytes\x182 \x01(\x03R\vchangeBytes\x12S\n" +
-	"\x16stopped_standby_source\x183 \x01(\v2\x1d.cellindex.peer.v1.BucketSizeR\x14stoppedStandbySource\"\xd7\x01\n" +
+	"\x16stopped_standby_source\x183 \x01(\v2\x1d.cellindex.peer.v1.BucketSizeR\x14stoppedStandbySource\x12'\n" +
+	"\x0fstopped_standby\x184 \x01(\tR\x0estoppedStandby\"\xd7\x01\n" +
 	"\n" +
 	"BucketSize\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +

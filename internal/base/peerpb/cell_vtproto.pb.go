@@ -531,6 +531,7 @@ func (m *CellContents) CloneVT() *CellContents {
 	r.UnmigratedBucketCount = m.UnmigratedBucketCount
 	r.ChangeBytes = m.ChangeBytes
 	r.StoppedStandbySource = m.StoppedStandbySource.CloneVT()
+	r.StoppedStandby = m.StoppedStandby
 	if rhs := m.LargestBuckets; rhs != nil {
 		tmpContainer := make([]*BucketSize, len(rhs))
 		for k, v := range rhs {
@@ -1457,6 +1458,9 @@ func (this *CellContents) EqualVT(that *CellContents) bool {
 		return false
 	}
 	if !this.StoppedStandbySource.EqualVT(that.StoppedStandbySource) {
+		return false
+	}
+	if this.StoppedStandby != that.StoppedStandby {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2899,6 +2903,15 @@ func (m *CellContents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.StoppedStandby) > 0 {
+		i -= len(m.StoppedStandby)
+		copy(dAtA[i:], m.StoppedStandby)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoppedStandby)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.StoppedStandbySource != nil {
 		size, err := m.StoppedStandbySource.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3701,6 +3714,10 @@ func (m *CellContents) SizeVT() (n int) {
 	}
 	if m.StoppedStandbySource != nil {
 		l = m.StoppedStandbySource.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.StoppedStandby)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7237,6 +7254,38 @@ func (m *CellContents) UnmarshalVT(dAtA []byte) error {
 			if err := m.StoppedStandbySource.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedStandby", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoppedStandby = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -79,6 +79,8 @@ type localFields struct {
 	lastDisownedChunk sequence
 	// standbyHolds is empty before standbyHoldProtocolVersion.
 	standbyHolds standbyHolds
+	// deletedStandby is written only in the first partition, from roleProtocolVersion on.
+	deletedStandby deletedStandby
 	// lastMerge keeps apart the key ranges that have been separate partitions.
 	lastMerge mergeRecord
 	rows      rowEncoding

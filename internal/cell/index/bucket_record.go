@@ -71,7 +71,7 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 	}
 	if r.hasProtocolV6Fields() {
 		buffer = r.finishedRestore.encode(r.reservedRestore.encode(r.lastMerge.encode(buffer)))
-		buffer = appendField(buffer, []byte(r.standbyHolds))
+		buffer = r.deletedStandby.encode(appendField(buffer, []byte(r.standbyHolds)))
 	}
 	switch {
 	case r.hasBeenSplit:
@@ -89,7 +89,7 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 
 func (r *bucketRecord) hasProtocolV6Fields() bool {
 	return r.lastMerge.sequence != 0 || r.reservedRestore.id != 0 || r.finishedRestore.id != 0 ||
-		len(r.standbyHolds) > 0
+		len(r.standbyHolds) > 0 || r.deletedStandby.generation != 0
 }
 
 // These flags share a byte with the rowEncoding.
@@ -171,7 +171,7 @@ func (r *bucketRecord) decode(encoded []byte) error {
 	if flags&protocolV6Flag != 0 {
 		r.lastMerge = d.readMergeRecord()
 		r.reservedRestore, r.finishedRestore = d.readRestoreReference(), d.readRestoreReference()
-		r.standbyHolds = d.readField()
+		r.standbyHolds, r.deletedStandby = d.readField(), d.readDeletedStandby()
 	}
 	if d.hasMore() {
 		r.delivered = d.readDeliveredRange()

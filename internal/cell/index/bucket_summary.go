@@ -24,14 +24,14 @@ type BucketSummary struct {
 	NeedsMigration bool
 	// NeedsMaintenance means that the PartitionStatus has NeedsRepair or HasTransfer, if span is owned.
 	NeedsMaintenance bool
-	// heldGarbage is empty unless the bucket exists and has garbage.
+	// heldGarbage is empty unless the partition has garbage.
 	heldGarbage standbyHolds
 }
 
-// HasGarbageHoldWithin reports whether the partition has garbage, and a standby's hold that has last advanced
-// between the two elapsed times.
-func (s *BucketSummary) HasGarbageHoldWithin(start, end time.Duration) bool {
-	return s.heldGarbage.hasHoldWithin(start, end)
+// FindStoppedStandby returns the empty string unless the partition has garbage, and the hold of a standby that has
+// last advanced before the elapsed time end.
+func (s *BucketSummary) FindStoppedStandby(end time.Duration) string {
+	return s.heldGarbage.findStoppedStandby(end)
 }
 
 // ScanBuckets calls visit for each bucket record in span, in order. Account and
@@ -48,7 +48,7 @@ func ScanBuckets(view kv.Reader, span routing.Span, visit func(BucketSummary)) e
 			Partition: bucket.getPartition(), ChangeBytes: bucket.feed.size,
 			NeedsMaintenance: bucket.transfer != nil || !bucket.hasBounds(span.ClipToBucket(bucket.routingKey)),
 		}
-		if bucket.exists && bucket.usage.garbage.count > 0 {
+		if bucket.usage.garbage.count > 0 {
 			summary.heldGarbage = bucket.standbyHolds
 		}
 		for _, kind := range recordKinds {

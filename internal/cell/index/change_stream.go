@@ -68,7 +68,6 @@ func (b *bucketWriter) setChangeFeed(isEnabled bool) {
 		b.discardChanges()
 	}
 	b.feed.isEnabled, b.feed.hasBeenEnabled, b.modified = isEnabled, true, true
-	b.standbyHolds = nil
 }
 
 // discardChanges deletes the partition's changes, and invalidates every cursor.

@@ -52,7 +52,8 @@ func (d *bucketDeletion) apply() error {
 }
 
 func (d *bucketDeletion) markDeleted() error {
-	d.exists, d.isClosed, d.standbyHolds, d.modified = false, false, nil, true
+	d.exists, d.isClosed, d.modified = false, false, true
+	d.recordStandbyDeletion()
 	d.recordBucketChange(cellindexv1.Change_BUCKET_DELETED, nil)
 	d.recordStateChange()
 	return nil

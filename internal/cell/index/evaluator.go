@@ -260,7 +260,7 @@ func (b *bucketWriter) checkBucket(request *cellindexv1.Request) error {
 	if err := b.checkNames(account, name); err != nil || request.GetCreateBucket() != nil {
 		return err
 	}
-	if !b.exists {
+	if !b.exists && (request.GetHoldGarbage() == nil || b.generation == 0) { // A hold outlasts its bucket.
 		return newNoSuchBucket(account, name)
 	}
 	if expectedID := request.BucketID(); expectedID != "" && expectedID != b.id().String() {

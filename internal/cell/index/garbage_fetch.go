@@ -196,7 +196,7 @@ func (f *garbageFetch) isChunkDue(routingKey routing.Key, number sequence, encod
 	if err != nil || f.bucket.checkBounds(partition) != nil || f.bucket.transfer != nil || f.bucket.withholdsGarbage {
 		return false, err
 	}
-	f.lastReplicatedChunk = f.bucket.findLastReplicatedChunk(f.scope)
+	f.lastReplicatedChunk = f.bucket.findLastReplicatedChunk()
 	if f.bucket.getChunkTime(number, chunk.spanTime) > f.dueTime || number > f.lastReplicatedChunk {
 		return false, nil
 	}

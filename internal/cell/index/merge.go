@@ -36,7 +36,7 @@ func (e *Evaluator) MergePartitions(
 	if err := cmp.Or(lower.checkIsMergeable(&scope), upper.checkIsMergeable(&scope)); err != nil {
 		return err
 	}
-	if err := lower.checkMergeKeepsRole(scope); err != nil {
+	if err := cmp.Or(lower.checkMergeKeepsRole(scope), lower.checkMergeKeepsHolds(&upper.bucketRecord)); err != nil {
 		return err
 	}
 	if !lower.isMergeableWith(upper.sharedFields) || lower.isUnpublished || lower.isClosed {
@@ -82,7 +82,7 @@ func (b *bucketWriter) addRecord(upper *bucketReader, scope Scope, sides [2]Merg
 	b.end, b.modified = upper.end, true
 	b.lastDisownedChunk = max(b.lastDisownedChunk, upper.lastDisownedChunk)
 	b.delivered.addRange(upper.delivered)
-	b.standbyHolds = b.standbyHolds.mergeHolds(upper.standbyHolds, b.spanTime)
+	b.standbyHolds = encodeStandbyHolds(b.standbyHolds.mergeHolds(upper.standbyHolds, b.spanTime))
 	if scope.SupportsProtocol(mergeRecordProtocolVersion) {
 		b.lastMerge = mergeRecord{sequence: b.lastSequence, elapsedTime: b.spanTime, resumeTime: scope.ResumeTime}
 		b.lastMerge.setRanges(ranges)

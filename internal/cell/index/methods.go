@@ -23,7 +23,7 @@ func init() {
 	defineRead(checkListMultipartUploads, estimateFullPageCost, CurrentTime, fromBucket(answerListMultipartUploads))
 	defineRead(checkFetchGarbage, estimateFullPageCost, DeliveryTime, fromView(refuseFetchGarbage))
 	defineRead(checkResolveLocation, estimateFullPageCost, OrphanTime, fromView(resolveLocation))
-	defineRead(checkNamesOnly, estimateFullPageCost, CurrentTime, fromBucket(answerGetBucketStandby))
+	defineRead(checkGetBucketStandby, estimateFullPageCost, CurrentTime, answerGetBucketStandby)
 
 	defineMutation(checkPutObject, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
 		findPutOffer, prefetchPutObject, (*bucketWriter).putObject)

@@ -58,8 +58,6 @@ type Scope struct {
 	IsRegionUpgraded bool
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
 	GarbageGracePeriod time.Duration
-	// ChangeRetention is that of the feeds. For so long FetchGarbage waits for a standby that does not advance.
-	ChangeRetention time.Duration
 	// BackupStartTime precedes every restorable state. A restore to an earlier time withholds nothing.
 	BackupStartTime time.Time
 	// Retention may be nil. It lists the restores to earlier times that the region has inherited.

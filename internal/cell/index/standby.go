@@ -147,7 +147,8 @@ func (r *bucketRecord) getUploadGeneration(key string, upload sequence) uint64 {
 // checkRole rejects a mutation that needs an owner, or another writer of a standby.
 func (b *bucketWriter) checkRole(request *cellindexv1.Request) error {
 	if err := b.checkNoLostDemotion(b.demotionCheck); err != nil &&
-		request.GetPutBucketStandby() == nil && request.GetCreateBucket() == nil {
+		request.GetPutBucketStandby() == nil && request.GetCreateBucket() == nil &&
+		!request.GetHoldGarbage().GetRelease() {
 		return err
 	}
 	return b.checkStandbyWriter(request)
@@ -290,7 +291,7 @@ func (b *bucketReader) checkRoleRevision(expected *uint64) error {
 		"the role of bucket %q has revision %d, but if_revision is %d", b.name, stored.Revision, *expected)
 }
 
-func answerGetBucketStandby(
+func describeStandby(
 	b bucketReader, scope Scope, _ *cellindexv1.GetBucketStandbyRequest,
 ) (*cellindexv1.Response, error) {
 	stored, err := b.readConfiguration()
@@ -306,6 +307,7 @@ func answerGetBucketStandby(
 		Standby: stored.Standby, BucketId: b.id().String(),
 		DemotionCount: b.demotionCount, HasLostDemotion: hasLostDemotion,
 		IsRoleUnconfirmed: b.isRoleUnconfirmed(check), Revision: &stored.Revision,
+		Holds: b.standbyHolds.listStandbys(), HistoryId: scope.HistoryID,
 		Configuration: &cellindexv1.BucketConfiguration{
 			Versioning: stored.Versioning, ObjectLock: stored.ObjectLock, Documents: stored.Documents,
 		},

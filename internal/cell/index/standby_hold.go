@@ -2,7 +2,6 @@ package index
 
 import (
 	"cmp"
-	"hash/fnv"
 	"slices"
 	"time"
 
@@ -13,17 +12,18 @@ import (
 // A standby references the locations that its source has released by changes which it lacks. Its replicator
 // therefore keeps a hold in each partition of the source.
 //
-// Invariant: until a hold expires, FetchGarbage delivers no chunk above its sequence.
+// Invariant: FetchGarbage delivers no chunk above the sequence of a hold. A hold ends only if its standby has every
+// change, or by a request that names it. No time, limit or setting ends one, and a later bucket inherits it.
 
 const (
 	standbyHoldProtocolVersion = peerpb.ProtocolV6
-	// maxStandbyHoldCount bounds the size of a bucketRecord. A further hold replaces the one that expires first.
-	maxStandbyHoldCount = 8
+	// maxStandbyHoldCount bounds the size of a bucketRecord.
+	maxStandbyHoldCount = 16
 )
 
 // standbyHold withholds the garbage that one standby can reference.
 type standbyHold struct {
-	standbyHash uint64
+	standby string
 	// The standby has the changes up to sequence.
 	sequence sequence
 	// advanceTime is the elapsed time at which sequence was set.
@@ -33,70 +33,72 @@ type standbyHold struct {
 // standbyHolds is a list of encoded holds, which a write of an object need not decode.
 type standbyHolds []byte
 
-func hashStandbyName(name string) uint64 {
-	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(name)) // It never fails.
-	return hash.Sum64()
-}
-
 func (h standbyHolds) decode() (holds []standbyHold) {
 	for d := (decoder{remaining: h}); d.hasMore() && !d.failed; {
-		holds = append(holds, standbyHold{d.readUnsigned(), d.readSequence(), time.Duration(d.readInteger())})
+		holds = append(holds, standbyHold{d.readString(), d.readSequence(), time.Duration(d.readInteger())})
 	}
 	return holds
 }
 
-// encodeStandbyHolds combines the holds of one standby, and modifies its argument.
 func encodeStandbyHolds(holds []standbyHold) (encoded standbyHolds) {
-	slices.SortStableFunc(holds, func(a, b standbyHold) int { return cmp.Compare(b.advanceTime, a.advanceTime) })
-	var combined []standbyHold
 	for _, hold := range holds {
-		if i := findStandbyHold(combined, hold.standbyHash); i >= 0 {
-			combined[i].sequence = min(combined[i].sequence, hold.sequence)
-		} else if len(combined) < maxStandbyHoldCount {
-			combined = append(combined, hold)
-		}
-	}
-	for _, hold := range combined {
-		encoded = appendInteger(appendInteger(encoded, hold.standbyHash), hold.sequence)
-		encoded = appendInteger(encoded, hold.advanceTime)
+		encoded = appendInteger(appendInteger(appendField(encoded, hold.standby), hold.sequence), hold.advanceTime)
 	}
 	return encoded
 }
 
-func findStandbyHold(holds []standbyHold, standbyHash uint64) int {
-	return slices.IndexFunc(holds, func(hold standbyHold) bool { return hold.standbyHash == standbyHash })
+func findStandbyHold(holds []standbyHold, standby string) int {
+	return slices.IndexFunc(holds, func(hold standbyHold) bool { return hold.standby == standby })
 }
 
-// removeHold returns the holds without that of the named standby.
-func (h standbyHolds) removeHold(name string) standbyHolds {
-	isNamed := func(hold standbyHold) bool { return hold.standbyHash == hashStandbyName(name) }
+func (h standbyHolds) listStandbys() (names []string) {
+	for _, hold := range h.decode() {
+		names = append(names, hold.standby)
+	}
+	return names
+}
+
+func (h standbyHolds) removeHold(standby string) standbyHolds {
+	isNamed := func(hold standbyHold) bool { return hold.standby == standby }
 	return encodeStandbyHolds(slices.DeleteFunc(h.decode(), isNamed))
 }
 
 // mergeHolds returns those of a merged partition, whose elapsedTime can be below that of one side.
-func (h standbyHolds) mergeHolds(other standbyHolds, elapsedTime time.Duration) standbyHolds {
-	holds := append(h.decode(), other.decode()...)
-	for i := range holds {
-		holds[i].advanceTime = min(holds[i].advanceTime, elapsedTime)
+func (h standbyHolds) mergeHolds(other standbyHolds, elapsedTime time.Duration) (merged []standbyHold) {
+	for _, hold := range append(h.decode(), other.decode()...) {
+		index := findStandbyHold(merged, hold.standby)
+		if index < 0 {
+			index, merged = len(merged), append(merged, hold)
+		}
+		merged[index].sequence = min(merged[index].sequence, hold.sequence)
+		merged[index].advanceTime = min(merged[index].advanceTime, hold.advanceTime, elapsedTime)
 	}
-	return encodeStandbyHolds(holds)
+	return merged
 }
 
-// hasHoldWithin reports whether a hold has last advanced after the elapsed time start, and before end.
-func (h standbyHolds) hasHoldWithin(start, end time.Duration) bool {
-	return slices.ContainsFunc(h.decode(), func(hold standbyHold) bool {
-		return start < hold.advanceTime && hold.advanceTime < end
-	})
+func (r *bucketRecord) checkMergeKeepsHolds(upper *bucketRecord) error {
+	if count := len(r.standbyHolds.mergeHolds(upper.standbyHolds, 0)); count > maxStandbyHoldCount {
+		return newInvalidBucketState("the partitions of bucket %q have holds of %d standbys, expected at most %d",
+			r.name, count, maxStandbyHoldCount)
+	}
+	return nil
 }
 
-// findLastReplicatedChunk returns the highest chunk that no standby holds. Only an existing bucket has holds.
-func (r *bucketRecord) findLastReplicatedChunk(scope *Scope) sequence {
+// findStoppedStandby returns one whose hold has last advanced before the elapsed time end, or the empty string.
+func (h standbyHolds) findStoppedStandby(end time.Duration) string {
+	for _, hold := range h.decode() {
+		if hold.advanceTime < end {
+			return hold.standby
+		}
+	}
+	return ""
+}
+
+// findLastReplicatedChunk returns the highest chunk that no standby holds.
+func (r *bucketRecord) findLastReplicatedChunk() sequence {
 	last := endOfChunks
 	for _, hold := range r.standbyHolds.decode() {
-		if r.exists && scope.Time-scope.SkippedTime-hold.advanceTime < scope.ChangeRetention {
-			last = min(last, hold.sequence)
-		}
+		last = min(last, hold.sequence)
 	}
 	return last
 }
@@ -106,23 +108,36 @@ func checkHoldGarbage(m *cellindexv1.HoldGarbageRequest) error {
 		checkText("standby", m.Standby, maxStandbySourceSize))
 }
 
+// holdGarbage also accepts a deleted bucket, which gets no new hold.
 func (b *bucketWriter) holdGarbage(request *cellindexv1.HoldGarbageRequest) (*cellindexv1.Response, error) {
-	switch {
-	case b.protocolVersion < standbyHoldProtocolVersion:
+	if b.protocolVersion < standbyHoldProtocolVersion {
 		return nil, newProtocolVersionError("HoldGarbage", standbyHoldProtocolVersion)
-	case !b.feed.isEnabled:
-		return nil, newInvalidBucketState("bucket %q has no change feed, which a hold needs", b.name)
 	}
-	holds, hash := b.standbyHolds.decode(), hashStandbyName(request.Standby)
-	index := findStandbyHold(holds, hash)
-	if index < 0 {
-		index, holds = len(holds), append(holds, standbyHold{standbyHash: hash, advanceTime: b.spanTime})
-	}
+	response := &cellindexv1.HoldGarbageResponse{EndKey: b.end, EarlierHolds: b.standbyHolds.listStandbys()}
+	holds, mark := b.standbyHolds.decode(), sequence(request.ReplicatedMark)
+	index := findStandbyHold(holds, request.Standby)
 	// A mark from before a merge says nothing about the sequences of the other side.
-	mark := sequence(request.ReplicatedMark)
-	if mark > max(holds[index].sequence, b.lastMerge.sequence) && mark <= b.lastSequence {
+	isMarkValid := mark > b.lastMerge.sequence && mark <= b.lastSequence
+	// Garbage takes a sequence, and a deleted bucket's mark does not. So this standby references no location.
+	if request.Release || (!b.exists && (index < 0 || (isMarkValid && mark == b.lastSequence))) {
+		b.standbyHolds, b.modified = b.standbyHolds.removeHold(request.Standby), b.modified || index >= 0
+		response.HasEnded = true
+		return response.Envelope(), nil
+	}
+	if index < 0 && len(holds) == maxStandbyHoldCount {
+		return nil, cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+			"bucket %q already has holds of %d standbys, such as %q: end one with 'cellindex bucket release-hold'",
+			b.name, len(holds), holds[0].standby)
+	}
+	if index < 0 {
+		index, holds = len(holds), append(holds, standbyHold{standby: request.Standby, advanceTime: b.spanTime})
+	}
+	if isMarkValid && mark > holds[index].sequence {
 		holds[index].sequence, holds[index].advanceTime = mark, b.spanTime
 	}
-	b.standbyHolds = encodeStandbyHolds(holds)
-	return (&cellindexv1.HoldGarbageResponse{Mark: uint64(b.allocateSequence()), EndKey: b.end}).Envelope(), nil
+	b.standbyHolds, b.modified = encodeStandbyHolds(holds), true
+	if response.Mark = uint64(b.lastSequence); b.exists {
+		response.Mark = uint64(b.allocateSequence())
+	}
+	return response.Envelope(), nil
 }

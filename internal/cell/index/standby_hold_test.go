@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 
 func newHoldFixture(t *testing.T) *splitFixture {
 	f := newSplitFixture(t)
-	f.scope.ChangeRetention = time.Hour
 	f.executeRequest(&pb.PutBucketChangeFeedRequest{Enabled: true})
 	return f
 }
@@ -32,10 +32,15 @@ func TestGarbageWaitsForTheSlowestStandby(t *testing.T) {
 	require.Equal(t, []string{"A"}, f.listGarbageLocations())
 }
 
-func TestHoldEndsWithItsRetentionItsFeedOrItsCutover(t *testing.T) {
+func (f *splitFixture) releaseHold(standby string, keys ...string) {
+	for _, key := range keys {
+		f.executeRequest(&pb.HoldGarbageRequest{Key: key, Standby: standby, Release: true})
+	}
+}
+
+func TestHoldEndsOnlyWithItsReleaseOrItsCutover(t *testing.T) {
 	for _, endHold := range []func(*splitFixture){
-		func(f *splitFixture) { f.scope.Time += f.scope.ChangeRetention },
-		func(f *splitFixture) { f.executeRequest(&pb.PutBucketChangeFeedRequest{}) },
+		func(f *splitFixture) { f.releaseHold(newDemotion().Standby.Source, "k", "z") },
 		func(f *splitFixture) { f.cutOver() },
 	} {
 		f := newHoldFixture(t)
@@ -43,6 +48,9 @@ func TestHoldEndsWithItsRetentionItsFeedOrItsCutover(t *testing.T) {
 		f.splitAt("m")
 		f.releaseLocation("k", "A")
 		f.releaseLocation("z", "Z")
+		f.scope.Time += 365 * 24 * time.Hour
+		f.executeRequest(&pb.PutBucketChangeFeedRequest{})
+		f.releaseHold("another standby", "k", "z")
 		require.Empty(t, f.listGarbageLocations())
 		endHold(f)
 		require.Equal(t, []string{"A", "Z"}, f.listGarbageLocations())
@@ -65,15 +73,48 @@ func TestMarkOfOnePartitionReleasesNothingOfAnotherAfterTheirMerge(t *testing.T)
 	require.Equal(t, []string{"Z"}, f.listGarbageLocations())
 }
 
-func TestLaterBucketInheritsNoHold(t *testing.T) {
+func TestHoldOfADeletedBucketEndsOnceItsStandbyHasCaughtUp(t *testing.T) {
 	f := newHoldFixture(t)
-	f.scope.HasDefaultChangeFeed = true
 	f.splitAt("m")
-	f.holdGarbage("k", "east", 0)
-	f.holdGarbage("z", "east", 0)
-	f.executeRequest(&pb.DeleteBucketRequest{})
-	f.executeRequest(&pb.CreateBucketRequest{})
+	marks := map[string]uint64{"k": f.holdGarbage("k", "east", 0), "z": f.holdGarbage("z", "east", 0)}
 	f.releaseLocation("k", "A")
 	f.releaseLocation("z", "Z")
-	require.Equal(t, []string{"A", "Z"}, f.listGarbageLocations())
+	f.executeRequest(&pb.DeleteBucketRequest{})
+	for range 2 {
+		require.Empty(t, f.listGarbageLocations())
+		for key, mark := range marks {
+			marks[key] = f.holdGarbage(key, "east", mark)
+		}
+	}
+	f.holdGarbage("k", "west", 0)
+	f.executeRequest(&pb.CreateBucketRequest{})
+	f.releaseLocation("k", "B")
+	require.ElementsMatch(t, []string{"A", "B", "Z"}, f.listGarbageLocations())
+}
+
+func TestHoldOutlastsItsBucketUntilItIsReleased(t *testing.T) {
+	f := newHoldFixture(t)
+	f.holdGarbage("k", "east", 0)
+	f.releaseLocation("k", "A")
+	f.executeRequest(&pb.DeleteBucketRequest{})
+	f.executeRequest(&pb.CreateBucketRequest{})
+	f.executeRequest(&pb.DeleteBucketRequest{})
+	require.Empty(t, f.listGarbageLocations())
+	f.releaseHold("east", "k")
+	require.Equal(t, []string{"A"}, f.listGarbageLocations())
+}
+
+func TestFurtherStandbyReplacesNoHold(t *testing.T) {
+	f := newHoldFixture(t)
+	f.splitAt("m")
+	for i := range maxStandbyHoldCount {
+		f.holdGarbage("k", fmt.Sprint(i), 0)
+	}
+	f.requireRejection(pb.Error_PRECONDITION_FAILED, &pb.HoldGarbageRequest{Key: "k", Standby: "further"})
+	f.holdGarbage("z", "further", 0)
+	lower, upper := f.readRecord(""), f.readRecord("m")
+	require.ErrorIs(t, lower.checkMergeKeepsHolds(&upper), pb.Error_INVALID_BUCKET_STATE)
+	f.releaseHold("0", "k")
+	f.mergeAll()
+	require.Len(t, f.readRecord("").standbyHolds.decode(), maxStandbyHoldCount)
 }

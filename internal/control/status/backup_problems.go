@@ -55,17 +55,20 @@ func findBackupProblems(regionID string, cells []*CellView, reports Reports) (pr
 			addProblem("backup_failing", node, "the region's backup fails: "+failure)
 		}
 	}
-	return slices.Concat(problems, findGarbageProblems(cells), findStoppedStandbys(cells))
+	return slices.Concat(problems, findGarbageProblems(cells), findStoppedStandbys(regionID, cells))
 }
 
 // findStoppedStandbys names one bucket of each cell.
-func findStoppedStandbys(cells []*CellView) (problems []*cellindexv1.Problem) {
+func findStoppedStandbys(regionID string, cells []*CellView) (problems []*cellindexv1.Problem) {
 	for _, cell := range cells {
-		if source := cell.Leader.GetCell().GetContents().GetStoppedStandbySource(); source != nil {
+		contents := cell.Leader.GetCell().GetContents()
+		if source := contents.GetStoppedStandbySource(); source != nil {
+			bucket := source.Account + "/" + source.Name
 			problems = append(problems, newProblem(degraded, "standby_stopped", cell.Status.Id, fmt.Sprintf(
-				"the garbage of bucket %q waits for a standby that does not advance. Run its replication again, or "+
-					"disable the bucket's change feed if the standby is gone. If it was promoted, replicate from it "+
-					"with --overwrite", source.Account+"/"+source.Name)))
+				"the garbage of bucket %q waits for the standby %q, which does not advance. Run its replication "+
+					"again. If it was promoted, replicate from it with --overwrite. If it is gone, run: %s",
+				bucket, contents.StoppedStandby,
+				shell.FormatCommand(regionID, "bucket release-hold", []string{bucket, contents.StoppedStandby}))))
 		}
 	}
 	return problems

@@ -263,7 +263,7 @@ func (p *cutoverProbe) fillHandoverList() {
 
 func TestOwnerBesideAnUnlistedHandoverNeedsOneConfirmationPerRecovery(t *testing.T) {
 	runWithStandby(t, func(t *testing.T, p *cutoverProbe) {
-		p.pair.callSource(&pb.PutBucketChangeFeedRequest{}) // It ends the standby's hold.
+		p.pair.releaseHold()
 		p.fillHandoverList()
 		_, err := p.pair.Source.RecordHandover(t.Context(), &pb.RecordHandoverRequest{
 			Account: bulkName, Bucket: "unlisted", DemotionCount: 1, HistoryIds: []uint64{0},

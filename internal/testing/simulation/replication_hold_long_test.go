@@ -23,7 +23,7 @@ func TestStatusReportsAStoppedStandbyUntilItsHoldEnds(t *testing.T) {
 		}
 		time.Sleep(10 * time.Minute)
 		p.source.WaitUntil("the standby is reported", hasProblem)
-		p.callSource(&pb.PutBucketChangeFeedRequest{})
+		p.releaseHold()
 		p.source.WaitUntilHealthy()
 		require.Equal(t, []string{"replicated"}, p.collectSourceGarbage())
 	})

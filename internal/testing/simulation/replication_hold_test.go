@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -29,20 +30,67 @@ func TestSourceFreesNoLocationOfALaggingStandby(t *testing.T) {
 	})
 }
 
-func TestFollowerRenewsAnExpiredHoldOnceItHasCaughtUp(t *testing.T) {
+func (p regionPair) releaseHold() {
+	standby := replication.NameBucket(p.Destination, p.Account, p.Bucket)
+	released, err := replication.ReleaseHold(p.t.Context(), p.Source, p.Account, p.Bucket, standby)
+	require.NoError(p.t, err)
+	require.Contains(p.t, released, standby)
+}
+
+func (p regionPair) isStandbyHeld() bool { return replication.IsHeld(p.reverse().getSourceStandby()) }
+
+func TestSourceFreesNoLocationOfAStandbyThatLagsBeyondTheFeed(t *testing.T) {
 	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
 		require.NoError(t, p.source.updateRetention(&pb.UpdateRetentionRequest{
 			ChangeFeed: &pb.ChangeFeedSettings{Retention: durationpb.New(time.Minute)}, Confirmed: true,
 		}))
-		p.catchUp()
-		time.Sleep(65 * time.Second)
 		p.putLocation("k", "replicated")
-		stop := p.follow()
-		time.Sleep(3 * time.Second)
-		require.Error(t, stop())
-		p.requireEqualBuckets()
+		p.catchUp()
+		require.True(t, p.isStandbyHeld())
 		p.putLocation("k", "lost in the lag")
+		time.Sleep(time.Minute)
 		require.Empty(t, p.collectSourceGarbage())
+		p.releaseHold()
+		require.Equal(t, []string{"replicated"}, p.collectSourceGarbage())
+	})
+}
+
+func TestFollowerEndsItsHoldOnceItHasCopiedTheDeletionOfItsSource(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		p.putLocation("k", "replicated")
+		p.catchUp()
+		stop := p.follow()
+		time.Sleep(time.Second)
+		p.callSource(&pb.DeleteObjectRequest{Key: "k"})
+		p.callSource(&pb.DeleteBucketRequest{})
+		time.Sleep(3 * time.Second)
+		require.ErrorIs(t, stop(), context.Canceled)
+		p.callSource(&pb.CreateBucketRequest{})
+		p.putLocation("k", "of the later bucket")
+		p.putLocation("k", "current")
+		require.ElementsMatch(t, []string{"replicated", "of the later bucket"}, p.collectSourceGarbage())
+	})
+}
+
+func TestCutoverPassesTheHoldOfAnotherStandbyOn(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		p.putLocation("k", "replicated")
+		toThird := p
+		toThird.Destination = startRegion(t, Config{Seed: 2}).NewClient(ClientHosts[1])
+		toThird.catchUp()
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		owner := p.reverse()
+		require.False(t, owner.isStandbyHeld(), "the former source")
+		owner.putLocation("k", "later")
+		require.True(t, toThird.isStandbyHeld())
+		require.Empty(t, owner.collectSourceGarbage())
+
+		owner.catchUp()
+		require.True(t, owner.isStandbyHeld())
+		owner.Destination, owner.Overwrite = toThird.Destination, true
+		owner.catchUp()
+		require.True(t, owner.isStandbyHeld())
+		require.Equal(t, []string{"replicated"}, owner.collectSourceGarbage())
 	})
 }
 
@@ -53,10 +101,12 @@ func TestPromotedStandbyFreesNoLocationOfItsOwnStandby(t *testing.T) {
 		onward := p.reverse()
 		onward.Destination = startRegion(t, Config{Seed: 2}).NewClient(ClientHosts[1])
 		onward.catchUp()
+		require.False(t, onward.isStandbyHeld(), "the owner knows only its own standby")
 		require.NoError(t, p.run(t.Context(), replication.CutOver))
 		onward.putLocation("k", "later")
 		require.Empty(t, onward.collectSourceGarbage())
 		onward.catchUp()
+		require.True(t, onward.isStandbyHeld())
 		require.Equal(t, []string{"replicated"}, onward.collectSourceGarbage())
 	})
 }

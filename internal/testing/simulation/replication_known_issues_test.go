@@ -1,35 +1,16 @@
 package simulation
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client/replication"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
-
-func TestSourceFreesNoLocationOfAStandbyThatLagsBeyondTheFeed(t *testing.T) {
-	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
-		require.NoError(t, p.source.updateRetention(&pb.UpdateRetentionRequest{
-			ChangeFeed: &pb.ChangeFeedSettings{Retention: durationpb.New(time.Minute)}, Confirmed: true,
-		}))
-		p.putLocation("k", "replicated")
-		p.catchUp()
-		p.putLocation("k", "lost in the lag")
-		backward := p.reverse()
-		backward.promoteSource()
-		promoted := backward.callSource(&pb.GetObjectRequest{Key: "k"}).GetGetObject().Object
-		require.Equal(t, "replicated", string(promoted.Location))
-		time.Sleep(time.Minute)
-		knownissue.ExpectFailure(t, "promoted-lagging-standby", slices.Contains(p.collectSourceGarbage(), "replicated"))
-	})
-}
 
 func TestResumedGarbageStopsNoWriteOfARestoredOwner(t *testing.T) {
 	runWithStandby(t, func(t *testing.T, p *cutoverProbe) {

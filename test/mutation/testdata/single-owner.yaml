@@ -172,8 +172,8 @@ SourceIgnoresALaggingStandby:
 
 MarkCrossesAMerge:
   package: internal/cell/index
-  original: 'max(holds[index].sequence, b.lastMerge.sequence)'
-  replacement: 'holds[index].sequence'
+  original: 'mark > b.lastMerge.sequence &&'
+  replacement: ''
   tests: TestMarkOfOnePartitionReleasesNothingOfAnotherAfterTheirMerge
 
 FeedMisordersAnOldNullVersion:
