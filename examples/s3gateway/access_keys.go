@@ -30,7 +30,7 @@ func loadAccessKeys(path string) (accessKeys, error) {
 	for i, line := range strings.Split(strings.TrimPrefix(string(content), byteOrderMark), "\n") {
 		fields := strings.Fields(line)
 		switch {
-		case len(fields) == 0:
+		case len(fields) == 0 || strings.HasPrefix(fields[0], "#"):
 		case len(fields) != 3:
 			return accessKeys{}, fmt.Errorf(
 				"%s:%d has %d fields, expected ACCESS_KEY SECRET_KEY ACCOUNT",

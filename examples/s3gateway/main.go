@@ -45,7 +45,7 @@ func main() {
 		&selected.credentialsFile,
 		"credentials",
 		"",
-		"`FILE` with one \"ACCESS_KEY SECRET_KEY ACCOUNT\" per line (required)",
+		"`FILE` with one \"ACCESS_KEY SECRET_KEY ACCOUNT\" per line; a line that starts with # is a comment (required)",
 	)
 	flag.StringVar(
 		&selected.certsDirectory,
