@@ -60,7 +60,7 @@ func computeResumedIdentifier(spanTime time.Duration) uint64 {
 // No bucket sustains a write per microsecond, so scope.MinIdentifier exceeds the IDs of earlier times.
 // Span time can go back in a repeated recovery with a wrong wall clock. IDs then differ by their class.
 func (l *Leader) setWriteFields(scope *index.Scope, wallTime time.Time) {
-	wallTime = l.cell.config.correctSlowClock(wallTime)
+	scope.EntryWallTime, wallTime = wallTime, l.cell.config.correctSlowClock(wallTime)
 	descriptor := l.getReplica().Descriptor()
 	scope.WallTime, scope.ProtocolVersion = wallTime, descriptor.GetProtocolVersion()
 	scope.IsRegionUpgraded = l.Limiter.committed.Load().IsRegionUpgraded

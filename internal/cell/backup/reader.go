@@ -84,7 +84,7 @@ func ContainPanic(err *error) {
 	}
 }
 
-// ReadState returns the ownership and ranges that precede the first entry of c after instant.
+// ReadState returns the ownership and ranges at the first step of c that passes instant.
 func (r Reader) ReadState(ctx context.Context, c Chain, instant WallTime, ranges ...kv.Range) (*PastState, error) {
 	files, err := c.ReadFileList(ctx, c.Snapshot)
 	if err != nil {
@@ -115,14 +115,21 @@ func (r Reader) ReadState(ctx context.Context, c Chain, instant WallTime, ranges
 }
 
 func (s *PastState) replayLog(ctx context.Context, c Chain, instant WallTime) error {
-	err := c.ScanEntries(ctx, func(entry Position, effects kv.Batch) error {
+	previous, err := cell.ReadEntryTime(s)
+	if err != nil {
+		return err
+	}
+	err = c.ScanEntries(ctx, func(entry Position, effects kv.Batch) error {
 		logged, err := cell.ParseEntryTime(effects)
 		if err != nil {
 			return err
 		}
-		if NewWallTime(logged.Wall) > instant {
-			s.Step.To, s.NextIndex = logged, entry.Index
-			return kv.ErrStopScan
+		if !logged.Wall.IsZero() {
+			if (ClockStep{previous, logged}).EndsAfter(instant) {
+				s.Step.To, s.NextIndex = logged, entry.Index
+				return kv.ErrStopScan
+			}
+			previous = logged
 		}
 		if err := c.readTables(ctx, entry, effects, s.IngestTable); err != nil {
 			return err
@@ -163,6 +170,13 @@ func (r Reader) downloadFile(ctx context.Context, b CellBackup, file *peerpb.Bac
 // ClockStep holds the times of two consecutive entries.
 type ClockStep struct {
 	From, To cell.EntryTime
+}
+
+// EndsAfter reports whether the second entry is later than instant. It is also later than a first
+// entry at exactly instant if its clock is behind.
+func (s ClockStep) EndsAfter(instant WallTime) bool {
+	from, to := NewWallTime(s.From.Wall), NewWallTime(s.To.Wall)
+	return to > instant || (from == instant && to != instant)
 }
 
 // MeasureSkip returns by how much the wall clock must have jumped to pass instant within s. Cell time

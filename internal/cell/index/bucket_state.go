@@ -171,7 +171,7 @@ func (b *bucketWriter) receiveState(received *peerpb.BucketState, scope *Scope) 
 		previous := restoreProgress{b.stateRevision, b.finishedRestore.id, b.isUnconfirmed(historyID) && !b.lacksState}
 		err := adopt(received)
 		if err == nil && b.stateRevision >= revision {
-			err = b.adoptRestore(received, previous, scope.WallTime)
+			err = b.adoptRestore(received, previous, scope.EntryWallTime)
 		}
 		if err != nil {
 			return err

@@ -51,8 +51,8 @@ func newEmptyFixture(t require.TestingT) *fixture {
 		scope: Scope{
 			Span:     routing.FullSpan,
 			Time:     time.Minute,
-			WallTime: time.UnixMilli(fixtureTimeMs),
-			Offers:   new(OfferLog),
+			WallTime: time.UnixMilli(fixtureTimeMs), EntryWallTime: time.UnixMilli(fixtureTimeMs),
+			Offers: new(OfferLog),
 
 			ProtocolVersion: peerpb.CurrentProtocol, IsRegionUpgraded: true,
 		},

@@ -169,7 +169,7 @@ func (b *bucketWriter) recordRestoreStep(
 	}
 	isFirstStep = record.StartTime.IsZero()
 	if isFirstStep {
-		record = RestoreRecord{id: order.ID, targetTime: order.TargetTime, StartTime: scope.WallTime}
+		record = RestoreRecord{id: order.ID, targetTime: order.TargetTime, StartTime: scope.EntryWallTime}
 	}
 	record.lastStepTime, record.Result = scope.Time, result
 	b.set(restoreRecordLayout.encodePartitionKey(b.getStart()), record.encode(b.valueBuffer))

@@ -44,6 +44,8 @@ type Scope struct {
 	HasDefaultChangeFeed bool
 	// WallTime is stored for display and decides no result. Reads ignore it.
 	WallTime time.Time
+	// EntryWallTime is the time by which the backup finds the entry. WallTime can be a correction of it.
+	EntryWallTime time.Time
 	// Clocks decides when a retention starts and ends. Only a write to a bucket with Object Lock uses it.
 	Clocks VoterClocks
 	// MinIdentifier is the lowest number for a new version, upload, garbage record or

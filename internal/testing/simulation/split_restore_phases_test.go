@@ -51,28 +51,52 @@ func TestFailedCheckOfALaterPartitionChangesAndHoldsNothing(t *testing.T) {
 
 func TestLaterPartitionKeepsTheWritesSinceTheFirstStepAcrossAnElection(t *testing.T) {
 	t.Parallel()
-	Run(t, separateCells, func(t *testing.T, region *Region) {
-		p := newSplitProbe(startRestoreProbe(region, time.Hour))
-		p.operator.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
-		require.NoError(t, putKey(t.Context(), p.writer.client, "y"))
-		target := p.putBothKeys("old")
-		p.putBothKeys("new")
-		request := p.newRestoreRequest(target)
-		p.applyToFirstPartition(request)
-		_, err := p.writer.client.DeleteObject(t.Context(),
-			&cellindexv1.DeleteObjectRequest{Account: bulkName, Bucket: bulkName, Key: "y"})
-		require.NoError(t, err)
-		require.NoError(t, putKey(t.Context(), p.writer.client, "z-added"))
-		laterCell := p.operator.listPartitions()[1].Cell
-		region.FindMachine(region.WaitForCell(laterCell).Leader).Kill()
+	for _, test := range []struct {
+		name        string
+		clockOffset time.Duration
+		// electsFirst lets the next leader accept the writes.
+		electsFirst bool
+	}{
+		{"correct clock", 0, false},
+		{"slow clock", -5 * time.Second, false},
+		{"fast clock", 5 * time.Second, true},
+		{"clock ahead beyond the skew", 20 * time.Second, false},
+		{"clock ahead beyond the skew for one entry", 20 * time.Second, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			Run(t, separateCells, func(t *testing.T, region *Region) {
+				p := newSplitProbe(startRestoreProbe(region, time.Hour))
+				p.operator.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
+				require.NoError(t, putKey(t.Context(), p.writer.client, "y"))
+				target := p.putBothKeys("old")
+				p.putBothKeys("new")
+				leader := region.FindMachine(region.WaitForCell(p.operator.listPartitions()[1].Cell).Leader)
+				time.Sleep(10 * time.Second)
+				leader.StepClock(test.clockOffset)
+				request := p.newRestoreRequest(target)
+				p.applyToFirstPartition(request)
+				if test.electsFirst {
+					leader.Kill()
+				}
+				_, err := p.writer.client.DeleteObject(t.Context(),
+					&cellindexv1.DeleteObjectRequest{Account: bulkName, Bucket: bulkName, Key: "y"})
+				require.NoError(t, err)
+				require.NoError(t, putKey(t.Context(), p.writer.client, "z-added"))
+				if !test.electsFirst {
+					leader.Kill()
+				}
+				time.Sleep(test.clockOffset + backupDelay)
 
-		_, err = p.connectToBackups().RestoreBucket(t.Context(), request)
-		require.NoError(t, err)
-		p.requireBothKeys("old")
-		versions := p.readModel().Versions
-		require.Contains(t, versions, "z-added")
-		require.NotContains(t, versions, "y")
-	})
+				_, err = p.connectToBackups().RestoreBucket(t.Context(), request)
+				require.NoError(t, err)
+				p.requireBothKeys("old")
+				versions := p.readModel().Versions
+				require.Contains(t, versions, "z-added")
+				require.NotContains(t, versions, "y")
+			})
+		})
+	}
 }
 
 func TestRestoredRegionFinishesARestoreThatOnePartitionsBackupLacks(t *testing.T) {

@@ -11,15 +11,28 @@ import (
 	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
-// stepSearch finds the step that passes instant with the smallest skip.
+// measureError is 0 for a step at which the state is that of instant. If isEntryTime, an entry has exactly that time.
+func measureError(step backup.ClockStep, instant time.Time, isEntryTime bool) time.Duration {
+	if isEntryTime {
+		return instant.Sub(step.From.Wall)
+	}
+	return step.MeasureSkip(instant)
+}
+
+// stepSearch finds the step that passes instant with the smallest error.
 type stepSearch struct {
-	instant time.Time
+	instant     time.Time
+	isEntryTime bool
 	// maxCellTime is when a correct clock has passed instant at the latest.
 	maxCellTime time.Duration
 
 	step backup.ClockStep
 	// chain ends with the first entry of step.
 	chain backup.Chain
+}
+
+func (s *stepSearch) measureError(step backup.ClockStep) time.Duration {
+	return measureError(step, s.instant, s.isEntryTime)
 }
 
 // scanChain returns the time of the last entry of c, and whether no later entry matters.
@@ -30,13 +43,13 @@ func (s *stepSearch) scanChain(ctx context.Context, c backup.Chain) (last cell.E
 			return err
 		}
 		step := backup.ClockStep{From: last, To: logged}
-		passesInstant := !last.Wall.After(s.instant) && logged.Wall.After(s.instant)
-		if passesInstant && step.MeasureSkip(s.instant) < s.step.MeasureSkip(s.instant) {
+		passesInstant := !last.Wall.After(s.instant) && step.EndsAfter(backup.NewWallTime(s.instant))
+		if passesInstant && s.measureError(step) < s.measureError(s.step) {
 			s.step, s.chain = step, c
 			s.chain.LastIndex = entry.Index - 1
 		}
 		last = logged
-		isComplete = s.step.MeasureSkip(s.instant) == 0 || (logged.Cell > s.maxCellTime && logged.Wall.After(s.instant))
+		isComplete = s.measureError(s.step) == 0 || (logged.Cell > s.maxCellTime && logged.Wall.After(s.instant))
 		if isComplete {
 			return kv.ErrStopScan
 		}
@@ -51,7 +64,7 @@ func (a restoreAttempt) findCloserStep(
 	ctx context.Context, source backup.Chain, first backup.ClockStep, instant time.Time,
 ) (_ stepSearch, found bool, _ error) {
 	maxCellTime := first.From.Cell + instant.Sub(first.From.Wall) + backup.MaxClockSkew
-	search := stepSearch{instant: instant, maxCellTime: maxCellTime, step: first}
+	search := stepSearch{instant: instant, isEntryTime: a.readsBaseline, maxCellTime: maxCellTime, step: first}
 	if err := search.scanEarlierInterval(ctx, source); err != nil {
 		return search, false, err
 	}
@@ -93,7 +106,7 @@ func (s *stepSearch) scanEarlierInterval(ctx context.Context, source backup.Chai
 		switch found, err := source.FollowInterval(ctx, earlier); {
 		case err != nil:
 			return err
-		case found.LastTime > instant:
+		case found.LastTime > instant || s.isEntryTime:
 			_, _, err = s.scanChain(ctx, found)
 			return err
 		case start.Time < source.Snapshot.Time-backup.WallTime(backup.MaxSnapshotAge):

@@ -131,7 +131,7 @@ func (a restoreAttempt) readCellState(
 	if err := a.checkNotDiscarded(ctx, source, instant, state.NextIndex); err != nil {
 		return nil, errors.Join(err, state.Close())
 	}
-	if !state.HasSuccessor() || state.Step.MeasureSkip(instant) == 0 {
+	if !state.HasSuccessor() || measureError(state.Step, instant, a.readsBaseline) == 0 {
 		return state, nil
 	}
 	closest, found, err := a.findCloserStep(ctx, source, state.Step, instant)

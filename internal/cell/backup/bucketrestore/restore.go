@@ -67,6 +67,8 @@ type restoreAttempt struct {
 	arrivalTime time.Duration
 	// readsSource means that the attempt reads the backup of the region's source, whose cells have the same IDs.
 	readsSource bool
+	// readsBaseline means that each time that the attempt reads is exactly that of an entry.
+	readsBaseline bool
 	// isUnfinished means that the bucket has withheld its locations since an earlier attempt passed the checks.
 	isUnfinished bool
 	// reserves means that the attempt is the plan of the first partition, after which the others are checked.
@@ -343,6 +345,7 @@ func (a restoreAttempt) applyRestore(
 func (a restoreAttempt) resumeRestore(
 	ctx context.Context, region *backup.Region, restore *index.BucketRestore, startTime time.Time,
 ) (*cellindexv1.BucketRestorePlan, error) {
+	a.readsBaseline = true
 	initial, err := a.readBucket(ctx, region, a.order.GetPartition(), startTime)
 	if errors.Is(err, backup.ErrNotRestorable) {
 		return nil, fmt.Errorf("repeat the command, because the start of the restore at %w", err)
@@ -354,9 +357,10 @@ func (a restoreAttempt) resumeRestore(
 	if err != nil {
 		return nil, err
 	}
-	if progress.StartTime.IsZero() {
-		return nil, fmt.Errorf("the start of the restore, at %s, is %w: an earlier entry has a later time",
-			backup.FormatTime(startTime), backup.ErrNotRestorable)
+	// Any later state has writes that the restore must keep.
+	if progress.StartTime.IsZero() || !initial.Time.Equal(startTime) {
+		return nil, fmt.Errorf("repeat the command, because the start of the restore at %s is %w: "+
+			"the leaders' clocks have passed that time twice", backup.FormatTime(startTime), backup.ErrNotRestorable)
 	}
 	return a.Leader.Restorer.ContinueRestore(ctx, restore, initial)
 }
