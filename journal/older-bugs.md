@@ -12,27 +12,27 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | `import-of-freed-or-shared-locations` | Argued | The file and the index are the same whether or not another system has freed an opaque location |
 | `redelivered-garbage-frees-reused-location` | Fixed | The gateway labels older blobs before it collects |
 | `relocated-copy-freed` | Fixed | The only copy of a lost relocation is kept |
-| `damaged-last-record-passes-for-torn` | Open | [`lost-last-record`](../docs/reference/known-issues.md#lost-last-record). A replica that waited after every torn tail would stop a cell whose replicas all lost power, so it needs either two copies of the record or a comparison of the tails |
+| `damaged-last-record-passes-for-torn` | Fixed | [Each write has a redundant block](bugs/lost-last-record.md). Damage to several blocks of it is a `rollback-in-place` |
 | `lifecycle-without-condition` | Fixed | The commit checks each fact |
 | `lifecycle-trusts-clock` | Fixed | The commit checks the time by a majority of clocks |
 | `relabel-breaks-live-bucket` | Fixed | A blob can have several owners |
-| `one-record-segment-loss` | Open | [`lost-last-record`](../docs/reference/known-issues.md#lost-last-record). Syncing the marker first again would bring back [failed writes on slow disks](slow-log-rotation.md) |
-| `pause-can-lose` | Open | [`partial-pause-lost`](../docs/reference/known-issues.md#partial-pause-lost), only after exit code 1 |
-| `old-replicas-serve` | Argued | A majority that is cut off cannot tell its replacement from an outage of all other nodes |
+| `one-record-segment-loss` | Fixed | [The marker is synced beside the first record](bugs/lost-last-record.md) |
+| `pause-can-lose` | Open | `partial-pause-lost`, only after exit code 1 |
+| `old-replicas-serve` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#old-replicas-serve). A majority that is cut off cannot tell its replacement from an outage of all other nodes |
 | `unmapped-cell-lost` | Open | [`unmapped-cell-lost`](../docs/reference/known-issues.md#unmapped-cell-lost) |
-| `rollback-in-place` | Argued | Every reachable disk equals that of a history without the write |
-| `late-copy-not-served` | Argued | Calls that were acknowledged since contradict the copy |
-| `backup-gap` | Argued | [`backup-gap`](../docs/reference/known-issues.md#backup-gap). Bounded disks cannot hold the writes of an unbounded outage |
+| `rollback-in-place` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#rollback-in-place). Every reachable disk equals that of a history without the write |
+| `late-copy-not-served` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#late-copy-not-served). Calls that were acknowledged since contradict the copy |
+| `backup-gap` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#backup-gap). Bounded disks cannot hold the writes of an unbounded outage |
 | `late-putversion-revives-deletion` | Open | [`late-putversion-revives-deletion`](../docs/reference/known-issues.md#late-putversion-revives-deletion) |
 | `restored-null-version-superseded` | Fixed | The feed has the deletion first |
-| `span-time-goes-back` | Argued | [`span-time-goes-back`](../docs/reference/known-issues.md#span-time-goes-back). The survivors are the same for every lost duration |
+| `span-time-goes-back` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#span-time-goes-back). The survivors are the same for every lost duration |
 | `storage-class-usage-empty` | Open | [`storage-class-usage-empty`](../docs/reference/known-issues.md#storage-class-usage-empty) |
 | `stale-region-chosen` | Fixed where the regions have met; argued otherwise | [Nodes remember foreign nodes](bugs/stale-region-chosen.md). What remains is [`stale-region-chosen`](../docs/reference/known-issues.md#stale-region-chosen) |
-| `uncommitted-writes-choice` | Argued | The survivor's log is the same whether the destroyed majority committed or overwrote the entry |
+| `uncommitted-writes-choice` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#uncommitted-writes-choice). The survivor's log is the same whether the destroyed majority committed or overwrote the entry |
 | `unverified-restore-freed` | Open | [`unverified-restore-freed`](../docs/reference/known-issues.md#unverified-restore-freed) |
 | `default-retention-too-long` | Fixed | Other nodes' clocks break the tie |
 | `slow-network-status` | Open | [`slow-network-status`](../docs/reference/known-issues.md#slow-network-status) |
-| `whole-disk-copy-continues-backup` | Argued | An identical copy of a stopped original is that original's restart |
+| `whole-disk-copy-continues-backup` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#whole-disk-copy-continues-backup). An identical copy of a stopped original is that original's restart |
 | `label-without-history-id` | Open | [`recovery-leaks-bytes`](../docs/reference/known-issues.md#recovery-leaks-bytes) |
 | `demotion-drops-garbage` | Open | [`demotion-drops-garbage`](../docs/reference/known-issues.md#demotion-drops-garbage) |
 | `missing-bucket-keeps-bytes` | Open | [`recovery-leaks-bytes`](../docs/reference/known-issues.md#recovery-leaks-bytes), without a test of its own |
