@@ -3,11 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
-	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
@@ -55,13 +51,9 @@ func (u *processUsage) measureProcesses(
 	}
 	var downloads errgroup.Group
 	if profileDirectory != "" {
-		httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: region.Credentials.ClientConfig()}}
 		for _, node := range nodes {
-			for _, kind := range []string{"profile", "allocs"} {
-				url := fmt.Sprintf("%s/debug/pprof/%s?seconds=%d", node.HTTPURL, kind, load.Duration/time.Second)
-				path := filepath.Join(profileDirectory, node.Name+"."+kind)
-				downloads.Go(func() error { return downloadFile(ctx, httpClient, url, path) })
-			}
+			path := filepath.Join(profileDirectory, node.Name)
+			downloads.Go(func() error { return region.SaveProfiles(ctx, node, load.Duration, path) })
 		}
 	}
 	concurrent.SleepUntil(ctx, load.StartTime.Add(load.Duration))
@@ -72,27 +64,4 @@ func (u *processUsage) measureProcesses(
 		return err
 	}
 	return ctx.Err()
-}
-
-func downloadFile(ctx context.Context, httpClient *http.Client, url, path string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := httpClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
-	}
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: %s: %s", url, response.Status, content)
-	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
-	}
-	return os.WriteFile(path, content, 0o644)
 }

@@ -16,10 +16,11 @@ import (
 const (
 	steadyDuration = 6 * time.Second
 	// settleDuration extends each event, because its effects can outlast it.
-	settleDuration   = 3 * time.Second
-	outageDuration   = 6 * time.Second
-	overloadFactor   = 3
-	recoveryDuration = 12 * time.Second
+	settleDuration     = 3 * time.Second
+	outageDuration     = 6 * time.Second
+	controlRunDuration = 30 * time.Second
+	overloadFactor     = 3
+	recoveryDuration   = 12 * time.Second
 	// The neighbors of a flood offer neighborLoadFraction of the saturation rate, and the flood all of it.
 	neighborLoadFraction = 0.2
 	floodDuration        = 10 * time.Second
@@ -31,6 +32,8 @@ type event func(e *experiment, ctx context.Context, name string) error
 var events = map[string]event{
 	"move":         measureOperation((*experiment).moveBucket),
 	"manual-split": measureOperation((*experiment).splitBucket),
+	"merge":        measureOperation((*experiment).mergeBucket),
+	"no-operation": measureOperation((*experiment).waitForControlRun),
 	"zone-loss":    measureOperation((*experiment).interruptZone),
 	"restart":      measureOperation((*experiment).restartNodes),
 	"rack-loss":    measureOperation((*experiment).interruptRack),
@@ -50,7 +53,7 @@ var events = map[string]event{
 
 func (e *experiment) runEvents(ctx context.Context) error {
 	if e.saturationRate == 0 {
-		result, err := e.newLoad(0).measureDuring(ctx, saturationDuration/2, waitFor(saturationDuration))
+		result, err := e.newLoad(0).measureDuring(ctx, saturationDuration/2, waitFor(max(saturationDuration, e.sustainedDuration)))
 		if err != nil {
 			return err
 		}
@@ -121,6 +124,19 @@ func (e *experiment) moveBucket(ctx context.Context) error {
 func (e *experiment) splitBucket(ctx context.Context) error {
 	bucket := e.dataset.Buckets[min(1, len(e.dataset.Buckets)-1)]
 	return e.runCommand(ctx, "bucket", "split", bucket.Account+"/"+bucket.Name)
+}
+
+// mergeBucket undoes splitBucket.
+func (e *experiment) mergeBucket(ctx context.Context) error {
+	bucket := e.dataset.Buckets[min(1, len(e.dataset.Buckets)-1)]
+	partitions := e.fetchPartitions(ctx, &workload.Dataset{Buckets: []workload.Bucket{bucket}})
+	boundary := partitions[len(partitions)-1].Span.StartKey
+	return e.runCommand(ctx, "bucket", "merge", bucket.Account+"/"+bucket.Name, "--at", boundary)
+}
+
+// waitForControlRun lasts about as long as the longest operation.
+func (e *experiment) waitForControlRun(ctx context.Context) error {
+	return waitFor(controlRunDuration)(ctx)
 }
 
 // restartNodes is a rolling restart of the data nodes.

@@ -23,7 +23,8 @@ import (
 
 type options struct {
 	regionConfig                               devcluster.PinnedConfig
-	logDirectory, routerScheme                 string
+	logDirectory, profileDirectory             string
+	routerScheme                               string
 	clientCount, objectCount, splitObjectCount int
 	saturationRate, loadFraction, hotCellRate  float64
 	overloadDuration, sustainedDuration        time.Duration
@@ -45,8 +46,10 @@ func parseOptions() (o options, _ error) {
 	flag.Float64Var(&o.hotCellRate, "hot-cell-rate", 0,
 		"Calls per second that the events of one hot cell offer (default: a fraction of its saturation rate)")
 	flag.DurationVar(&o.sustainedDuration, "sustained-duration", 0,
-		"Also measure a hot cell's saturation rate over this duration, which includes flushes, and use that rate")
+		"Measure each saturation rate over this duration, which includes flushes, and use that rate")
 	flag.StringVar(&o.logDirectory, "log-dir", "", "Save the log of each node in this directory")
+	flag.StringVar(&o.profileDirectory, "profile-dir", "",
+		"Save consecutive profiles of each data node in this directory, and print the calls of each second")
 	flag.BoolVar(&region.PinsRouter, "router", false, "Send the calls through the router")
 	flag.StringVar(&o.routerScheme, "router-protocol", unary.GRPCScheme, "Protocol of -router: grpc or json")
 	names := flag.String("events", "move,manual-split,restart,rack-loss,rebuild,drain,overload,flood",
@@ -99,6 +102,10 @@ func (o options) runBenchmark(ctx context.Context) error {
 			return err
 		}
 		defer e.close()
+		if o.profileDirectory != "" {
+			e.report.printsSeconds = true
+			defer e.startProfiles(ctx)()
+		}
 		return errors.Join(e.runEvents(ctx), e.report.finish())
 	})
 }

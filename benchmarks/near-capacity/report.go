@@ -22,7 +22,10 @@ type row struct {
 }
 
 // report prints each row as it is added.
-type report struct{ rows []row }
+type report struct {
+	rows          []row
+	printsSeconds bool
+}
 
 const rowFormat = "%-28v %8v %8v %8v %12v %8v %8v %8v %12v\n"
 
@@ -42,6 +45,11 @@ func (r *report) addRow(event string, result *bench.Result) {
 	for i, second := range result.Timeline {
 		if second.Watched.FailureCount+second.Other.FailureCount > 0 {
 			added.LastFailureSecond = i + 1
+		}
+		if offset := time.Duration(i) * time.Second; r.printsSeconds {
+			calls := result.SummarizeInterval(offset, offset+time.Second).Other
+			fmt.Printf(rowFormat, "  "+result.StartTime.Add(offset).Format(time.TimeOnly), "", calls.CallCount,
+				calls.ErrorCount, "", calls.P50, calls.P99, calls.Max, "")
 		}
 	}
 	if added.LastFailureSecond > 0 {

@@ -67,7 +67,7 @@ type prober struct {
 	timeout  time.Duration
 	cells    []*probedCell
 
-	// mutex guards the outages in result and each cell's outageStart.
+	// mutex guards the outages in result and each cell's times.
 	mutex  sync.Mutex
 	result ProbeResult
 }
@@ -78,6 +78,8 @@ type probedCell struct {
 	account string
 	// outageStart is the send time of the first write since the last acknowledgement, or zero.
 	outageStart time.Time
+	// acknowledgedSendTime is the latest send time of an acknowledged write.
+	acknowledgedSendTime time.Time
 }
 
 // newProber creates a bucket in each cell of config.Share that holds a part of the data set.
@@ -154,10 +156,36 @@ func (p *prober) sendProbe(cell *probedCell, pending *sync.WaitGroup) {
 				p.recorder.recordImpairedCell(cell.id, sentAt, sentAt.Add(p.result.Interval))
 			}
 			if err == nil && request.IsMutation() {
-				p.endOutage(cell)
+				p.recordAcknowledgement(cell, sentAt)
 			}
 		})
 	}
+}
+
+func (p *prober) recordAcknowledgement(cell *probedCell, sendTime time.Time) {
+	p.endOutage(cell)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if sendTime.After(cell.acknowledgedSendTime) {
+		cell.acknowledgedSendTime = sendTime
+	}
+}
+
+// WaitForWriteProbes returns once each probed cell has acknowledged a write that was sent after
+// this call, or with the error of ctx. It requires RunConfig.ProbeCells, and a concurrent RunAt.
+func (p *PreparedRun) WaitForWriteProbes(ctx context.Context) error {
+	for startTime := time.Now(); !p.probes.haveAllAcknowledged(startTime); {
+		if !concurrent.Sleep(ctx, minProbeInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (p *prober) haveAllAcknowledged(sendTime time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !slices.ContainsFunc(p.cells, func(cell *probedCell) bool { return cell.acknowledgedSendTime.Before(sendTime) })
 }
 
 func (p *prober) beginOutage(cell *probedCell) {

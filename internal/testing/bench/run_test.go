@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -202,6 +203,32 @@ func TestRunAttributesOutageToItsCellAndAccounts(t *testing.T) {
 	require.Equal(t, summary.ErrorCount, summary.Windows[1].Watched.ErrorCount)
 	require.Equal(t, failedCell, summary.LongestOutage.Cell)
 	require.InDelta(t, 1, summary.LongestOutage.Seconds, minProbeInterval.Seconds())
+}
+
+func TestWaitForWriteProbesLastsWhileACellServesOnlyReads(t *testing.T) {
+	const outageDuration = 40 * time.Second
+	target, config := preloadTarget(t, workload.StandardName)
+	config.ProbeCells, config.Rate, config.Duration = true, 400, time.Minute
+	synctest.Test(t, func(t *testing.T) {
+		prepared, err := Prepare(t.Context(), target, config)
+		require.NoError(t, err)
+		outageStart := time.Now().Add(2 * time.Second)
+		target.handle = func(request *cellindexv1.Request) (*cellindexv1.Response, error) {
+			isInOutage := time.Now().After(outageStart) && time.Since(outageStart) < outageDuration
+			if isInOutage && request.IsMutation() && target.Locate(request.Account(), request.Bucket()) == 2 {
+				return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "the leader cannot write yet")
+			}
+			return target.executeRequest(request)
+		}
+		var run sync.WaitGroup
+		defer run.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		run.Go(func() { _, _ = prepared.RunAt(ctx, time.Time{}) })
+		time.Sleep(time.Until(outageStart) + time.Second)
+		require.NoError(t, prepared.WaitForWriteProbes(ctx))
+		require.WithinRange(t, time.Now(), outageStart.Add(outageDuration), outageStart.Add(outageDuration+2*time.Second))
+	})
 }
 
 func TestResultsMergeThroughFiles(t *testing.T) {

@@ -39,7 +39,7 @@ func (e *executor) generateLoad(ctx context.Context, step Action) error {
 	historyClient, watchedCells := pool[0], listWatchedCells(step, routing.MustParseMap(pool.Map()))
 	neighbors := listNeighbors(routing.MustParseMap(historyClient.Map()), watchedCells)
 	outcome := &LoadOutcome{WatchedCells: watchedCells, Neighbors: neighbors}
-	sources, err := e.prepareSources(ctx, step, pool[1:], watchedCells)
+	sources, probed, err := e.prepareSources(ctx, step, pool[1:], watchedCells)
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (e *executor) generateLoad(ctx context.Context, step Action) error {
 	if err != nil {
 		return err
 	}
-	if outcome.Result, err = e.runSources(ctx, step, sources); err != nil {
+	if outcome.Result, err = e.runSources(ctx, step, sources, probed); err != nil {
 		return err
 	}
 	outcome.Result.ClientCount, outcome.Result.Routes = e.share.CountItems(step.Clients), pool.CountRoutes()
@@ -94,19 +94,20 @@ func listNeighbors(routingMap *routing.Map, watchedCells []routing.CellID) (neig
 }
 
 // prepareSources returns the source of the load's traffic, and then that of its watched traffic.
+// probed is the run of the first source, or nil if that is another program.
 func (e *executor) prepareSources(
 	ctx context.Context, step Action, clients bench.ClientPool, watchedCells []routing.CellID,
-) ([]trafficSource, error) {
+) (_ []trafficSource, probed *bench.PreparedRun, _ error) {
 	if step.UsesPrevious {
 		return []trafficSource{func(_ context.Context, start time.Time) (*bench.Result, error) {
 			startFlag := fmt.Sprint("--start-time=", start.Unix())
 			commandLine := []string{e.PreviousBinary, "bench", "--skip-preload", startFlag}
 			return e.runGeneratorProgram(ctx, step, append(commandLine, step.formatDatasetFlags()...))
-		}}, nil
+		}}, nil, nil
 	}
 	config, err := e.buildRunConfig(step, step.Traffic)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	config.ProbeCells, config.WatchedCells, config.WatchedBucket = true, watchedCells, step.WatchedBucket
 	if step.CollectsGarbage {
@@ -122,13 +123,13 @@ func (e *executor) prepareSources(
 	}
 	main, err := bench.Prepare(ctx, clients, config)
 	if err != nil || step.WatchedTraffic == nil {
-		return []trafficSource{main.RunAt}, err
+		return []trafficSource{main.RunAt}, main, err
 	}
 	if config, err = e.buildRunConfig(step, *step.WatchedTraffic); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	watched, err := bench.Prepare(ctx, clients, config)
-	return []trafficSource{main.RunAt, watched.RunAt}, err
+	return []trafficSource{main.RunAt, watched.RunAt}, main, err
 }
 
 func (e *executor) buildRunConfig(step Action, traffic Traffic) (bench.RunConfig, error) {
@@ -146,7 +147,9 @@ func (e *executor) buildRunConfig(step Action, traffic Traffic) (bench.RunConfig
 }
 
 // runSources sends the traffic from the agreed start until the agreed end.
-func (e *executor) runSources(ctx context.Context, step Action, sources []trafficSource) (*bench.Result, error) {
+func (e *executor) runSources(
+	ctx context.Context, step Action, sources []trafficSource, probed *bench.PreparedRun,
+) (*bench.Result, error) {
 	start, err := e.awaitBarrier(ctx, loadStart, e.proposeStartTime(step))
 	if err != nil {
 		return nil, err
@@ -165,7 +168,7 @@ func (e *executor) runSources(ctx context.Context, step Action, sources []traffi
 	}
 	var end time.Time
 	tasks.Go(func() (err error) {
-		end, err = e.followSchedule(ctx, step, start)
+		end, err = e.followSchedule(ctx, step, start, probed)
 		if err == nil && len(step.During) > 0 && concurrent.SleepUntil(ctx, end) {
 			endTraffic()
 		}

@@ -2,13 +2,11 @@ package scenario
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/bench"
 )
 
 const (
@@ -32,7 +30,7 @@ func (e *executor) runLoad(ctx context.Context, step Action) error {
 	if err != nil {
 		return err
 	}
-	end, err := e.followSchedule(ctx, step, start)
+	end, err := e.followSchedule(ctx, step, start, nil)
 	if err != nil {
 		return err
 	}
@@ -68,7 +66,10 @@ func (a Action) getMaxDuration() time.Duration {
 }
 
 // followSchedule performs this host's actions during a load, and returns the agreed end of the load.
-func (e *executor) followSchedule(ctx context.Context, step Action, start time.Time) (end time.Time, _ error) {
+// probed is nil unless this host probes cells.
+func (e *executor) followSchedule(
+	ctx context.Context, step Action, start time.Time, probed *bench.PreparedRun,
+) (end time.Time, _ error) {
 	end = start.Add(step.Duration)
 	if len(step.During) == 0 {
 		return end, nil
@@ -85,9 +86,9 @@ func (e *executor) followSchedule(ctx context.Context, step Action, start time.T
 	if err == nil {
 		_, err = e.awaitBarrier(ctx, actionsDone, time.Time{})
 	}
-	if err == nil && e.coordinator != nil {
+	if err == nil && e.self.Role == roleGenerator {
 		var settledTime time.Time
-		settledTime, err = e.waitUntilServing(ctx, step)
+		settledTime, err = waitForRecovery(ctx, step, probed)
 		end = selectLater(end, start.Add(settledTime.Sub(start).Round(time.Second)))
 	}
 	if err != nil {
@@ -109,16 +110,16 @@ func (e *executor) runScheduledAction(ctx context.Context, index int, action Act
 	return e.runAction(ctx, index, action, scheduledTime)
 }
 
-// waitUntilServing returns the time until which the load must continue.
-func (e *executor) waitUntilServing(ctx context.Context, step Action) (time.Time, error) {
+// waitForRecovery returns the time until which the load must continue. After a power loss it waits for the write
+// probes, because a cell can have a leader long before it acknowledges a write.
+func waitForRecovery(ctx context.Context, step Action, probed *bench.PreparedRun) (time.Time, error) {
 	if !slices.ContainsFunc(step.During, func(action Action) bool { return action.Kind == kindPowerLoss }) {
 		return time.Now().Add(settleDuration), nil
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, healthTimeout, errTimeout)
-	defer cancel()
-	// After a timeout, the measures show the cells that do not serve.
-	if err := e.waitForStatus(ctx, devcluster.IsServing); err != nil && !errors.Is(err, errTimeout) {
-		return time.Time{}, fmt.Errorf("wait until every cell serves: %w", err)
+	if probed != nil {
+		waitContext, cancel := context.WithTimeout(ctx, healthTimeout)
+		defer cancel()
+		_ = probed.WaitForWriteProbes(waitContext) // After a timeout, the measures show the cells that do not write.
 	}
-	return time.Now().Add(powerLossSettleDuration), nil
+	return time.Now().Add(powerLossSettleDuration), ctx.Err()
 }
