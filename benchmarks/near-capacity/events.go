@@ -53,7 +53,8 @@ var events = map[string]event{
 
 func (e *experiment) runEvents(ctx context.Context) error {
 	if e.saturationRate == 0 {
-		result, err := e.newLoad(0).measureDuring(ctx, saturationDuration/2, waitFor(max(saturationDuration, e.sustainedDuration)))
+		duration := max(saturationDuration, e.sustainedDuration)
+		result, err := e.newLoad(0).measureDuring(ctx, saturationDuration/2, waitFor(duration))
 		if err != nil {
 			return err
 		}

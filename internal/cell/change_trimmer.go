@@ -24,6 +24,8 @@ const (
 	trimDivisor = 16
 	// maxTrimsPerEntry bounds the lookups of one command.
 	maxTrimsPerEntry = 64
+	// Trims are not paced while the changes exceed their size limit by urgentExcess of it.
+	urgentExcess = 0.5
 )
 
 // GetChangeFeedSettings returns those of settings, which may be nil, with a default for each absent field.
@@ -94,7 +96,7 @@ type changeStream struct {
 
 func (t *changeTrimmer) trimPartitions(ctx context.Context, retention time.Duration, maxSize int64) error {
 	var streams []changeStream
-	err := t.partitions.readView(ctx, scheduling.MoveWork, func(view *storage.View) error {
+	err := t.readView(ctx, computeTrimUrgency(t.estimatedSize.Load()-maxSize, maxSize), func(view *storage.View) error {
 		state, err := t.partitions.cell.readCachedOwnership(view)
 		if err != nil {
 			return err
@@ -110,13 +112,34 @@ func (t *changeTrimmer) trimPartitions(ctx context.Context, retention time.Durat
 	})
 	maxStreamSize, remainingSize := divideSizeLimit(streams, maxSize)
 	t.estimatedSize.Store(remainingSize)
-	for err == nil && len(streams) > 0 {
+	for excessSize := sumExcessSizes(streams, maxStreamSize); err == nil && len(streams) > 0; {
 		count := min(len(streams), maxTrimsPerEntry)
 		var unfinished []changeStream
-		unfinished, err = t.trimStreams(ctx, streams[:count], retention, maxStreamSize)
+		urgency := computeTrimUrgency(excessSize, maxSize)
+		unfinished, err = t.trimStreams(ctx, streams[:count], retention, maxStreamSize, urgency)
+		excessSize += sumExcessSizes(unfinished, maxStreamSize) - sumExcessSizes(streams[:count], maxStreamSize)
 		streams = append(streams[count:], unfinished...)
 	}
 	return err
+}
+
+// computeTrimUrgency raises the share of the trims with the excess, because the writes set the rate that they need.
+func computeTrimUrgency(excessSize, maxSize int64) float64 {
+	return max(float64(excessSize), 0) / (urgentExcess * float64(maxSize))
+}
+
+func sumExcessSizes(streams []changeStream, maxStreamSize int64) (excessSize int64) {
+	for _, stream := range streams {
+		excessSize += max(stream.size-maxStreamSize, 0)
+	}
+	return excessSize
+}
+
+func (t *changeTrimmer) readView(ctx context.Context, urgency float64, read func(*storage.View) error) error {
+	return t.partitions.readView(ctx, scheduling.MoveWork, func(view *storage.View) error {
+		view.SetUrgency(scheduling.MoveWork, urgency)
+		return read(view)
+	})
 }
 
 // divideSizeLimit takes from the largest streams first, so that a busy bucket does not shorten the feed of a quiet
@@ -142,11 +165,11 @@ func divideSizeLimit(streams []changeStream, maxSize int64) (maxStreamSize, rema
 
 // trimStreams commits one trim for each of streams, and returns those that need another.
 func (t *changeTrimmer) trimStreams(
-	ctx context.Context, streams []changeStream, retention time.Duration, maxStreamSize int64,
+	ctx context.Context, streams []changeStream, retention time.Duration, maxStreamSize int64, urgency float64,
 ) (unfinished []changeStream, err error) {
 	p := t.partitions
 	var trims []*index.ChangeTrim
-	err = p.readView(ctx, scheduling.MoveWork, func(view *storage.View) error {
+	err = t.readView(ctx, urgency, func(view *storage.View) error {
 		state, err := p.cell.readCachedOwnership(view)
 		for i := 0; err == nil && i < len(streams); i++ {
 			start := streams[i].start
@@ -157,7 +180,7 @@ func (t *changeTrimmer) trimStreams(
 			trim, planErr := index.PlanChangeTrim(view, scope, retention, maxStreamSize)
 			if err = cmp.Or(scopeErr, planErr); trim != nil {
 				if trims = append(trims, trim); trim.HasMore {
-					unfinished = append(unfinished, streams[i])
+					unfinished = append(unfinished, changeStream{start, trim.RemainingSize})
 				}
 			}
 		}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"math/bits"
 	"runtime"
 	"syscall"
@@ -13,7 +14,16 @@ import (
 // readFromPageCache reports whether it has filled buffer. It does not wait for the disk.
 func readFromPageCache(file vfs.File, buffer []byte, offset int64) bool {
 	count, err := unix.Preadv2(int(file.Fd()), [][]byte{buffer}, offset, unix.RWF_NOWAIT)
+	if errors.Is(err, unix.EOPNOTSUPP) && isInMemory(file) {
+		count, err = unix.Pread(int(file.Fd()), buffer, offset)
+	}
 	return err == nil && count == len(buffer)
+}
+
+// isInMemory reports whether file is in a tmpfs, which has no disk, and yet refuses RWF_NOWAIT.
+func isInMemory(file vfs.File) bool {
+	var status unix.Statfs_t
+	return unix.Fstatfs(int(file.Fd()), &status) == nil && status.Type == unix.TMPFS_MAGIC
 }
 
 // readFromDisk reports whether it has filled buffer. It releases the caller's Go processor at once. An

@@ -36,6 +36,11 @@ func (s *Store) NewPacedView(class scheduling.WorkClass) *View {
 	return view
 }
 
+// SetUrgency paces the later scans of v as scheduling.Budget.NewUrgentPacer does.
+func (v *View) SetUrgency(class scheduling.WorkClass, urgency float64) {
+	v.pacer = v.store.Budget().NewUrgentPacer(class, func() float64 { return urgency })
+}
+
 // NewPacedReader returns a reader of v whose iterators are like those of NewPacedView. It is valid until v is closed.
 func (v *View) NewPacedReader(class scheduling.WorkClass) kv.Reader {
 	paced := *v

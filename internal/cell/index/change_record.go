@@ -62,6 +62,14 @@ func appendChangeItem[T text](
 	return appendField(appendField(append(buffer, ordinal, byte(kind), byte(cause)), key), content)
 }
 
+// readChangeItem does not set the size.
+func (d *decoder) readChangeItem() changeItem {
+	return changeItem{
+		ordinal: d.readByte(), kind: cellindexv1.Change_Kind(d.readByte()),
+		cause: cellindexv1.Change_Cause(d.readByte()), key: d.readField(), content: d.readField(),
+	}
+}
+
 // addEncoded merges a chunk with the same position into c, unless encoded is nil. The items alias encoded.
 // Only the two streams of a transfer can have such chunks.
 func (c *changeChunk) addEncoded(encoded []byte) error {
@@ -72,10 +80,7 @@ func (c *changeChunk) addEncoded(encoded []byte) error {
 	c.elapsedTime, c.wallTimeMs, c.generation = time.Duration(d.readInteger()), d.readInteger(), d.readUnsigned()
 	for d.hasMore() {
 		remainingSize := len(d.remaining)
-		item := changeItem{
-			ordinal: d.readByte(), kind: cellindexv1.Change_Kind(d.readByte()),
-			cause: cellindexv1.Change_Cause(d.readByte()), key: d.readField(), content: d.readField(),
-		}
+		item := d.readChangeItem()
 		item.size = remainingSize - len(d.remaining)
 		c.items = append(c.items, item)
 	}
@@ -128,8 +133,9 @@ type pendingChanges struct {
 	position   changePosition
 	generation uint64
 	count      int
-	// encoded has the header and the items.
-	encoded []byte
+	// encoded has a header of headerSize, and the items.
+	encoded    []byte
+	headerSize int
 }
 
 // GetChangedBuckets returns the buckets whose feeds the current batch has changed, and the size of its changes.
@@ -213,6 +219,7 @@ func (b *bucketWriter) addChange(
 		pending.position, pending.generation = b.allocateChunkPosition(), b.generation
 		header := changeChunk{elapsedTime: b.spanTime, wallTimeMs: b.wallTimeMs, generation: b.generation}
 		pending.encoded, b.feed.last = header.encode(pending.encoded), getChunkEnd(pending.position)
+		pending.headerSize = len(pending.encoded)
 	}
 	previousSize := len(pending.encoded)
 	pending.encoded = appendChangeItem(pending.encoded, byte(pending.count), kind, cause, key, content)
@@ -222,11 +229,18 @@ func (b *bucketWriter) addChange(
 }
 
 func (b *bucketWriter) flushChanges() {
-	if pending := &b.pendingChanges; pending.count > 0 {
+	pending := &b.pendingChanges
+	switch {
+	case pending.count == 0:
+		return
+	case b.isDividing():
+		b.writeDividedChanges()
+	default:
 		storageKey := appendChangeKey(b.keyBuffer, b.getStart(), pending.position)
 		b.writer.Set(storageKey, pending.encoded)
-		b.keyBuffer, pending.encoded, pending.count = storageKey[:0], pending.encoded[:0], 0
+		b.keyBuffer = storageKey[:0]
 	}
+	pending.encoded, pending.count = pending.encoded[:0], 0
 }
 
 func appendChangeKey(buffer []byte, stream routing.Position, position changePosition) []byte {

@@ -11,12 +11,26 @@ import (
 
 // A garbageTransfer also moves the partition's changes between its two streams. Readers merge both meanwhile.
 
-// planChangeTransfer adds the chunks of the source stream that fit into remaining to step.
-func (b *bucketReader) planChangeTransfer(step *TransferStep, remaining MigrationLimits) error {
+// writeDividedChanges writes the pending changes to the streams of their keys.
+func (b *bucketWriter) writeDividedChanges() {
+	pending := &b.pendingChanges
+	b.feed.secondSize += int64(b.writeDividedChunk(
+		pending.encoded[:pending.headerSize], pending.encoded[pending.headerSize:],
+		func(d *decoder) []byte { return d.readChangeItem().key },
+		func(stream routing.Position) []byte { return appendChangeKey(nil, stream, pending.position) }))
+}
+
+// planChangeTransfer adds the chunks of the source stream up to lastChange that fit into remaining to step.
+func (b *bucketReader) planChangeTransfer(
+	step *TransferStep, lastChange changePosition, remaining MigrationLimits,
+) error {
 	if step.nextChange = b.transfer.nextChange; b.feed.size == 0 || b.transfer.mode == pruningStream {
 		return nil
 	}
 	visit := func(start changePosition, chunk *changeChunk) error {
+		if lastChange.IsBefore(start) {
+			return kv.ErrStopScan
+		}
 		if remaining.isExhausted() {
 			step.IsLast = false
 			return kv.ErrStopScan

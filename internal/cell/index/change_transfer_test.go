@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func TestSplitCatchesUpWithAFeedThatGrowsFasterThanItsTransfer(t *testing.T) {
@@ -35,6 +34,48 @@ func TestSplitCatchesUpWithAFeedThatGrowsFasterThanItsTransfer(t *testing.T) {
 		f.applyTransfer(step)
 		isLast = step.IsLast
 	}
-	isTrimmed := f.planTrim("a", time.Hour, 0) != nil
-	knownissue.ExpectFailure(t, "split-never-catches-feed", !isLast && !isTrimmed)
+	require.True(t, isLast)
+	putBatches()
+	require.NoError(t, f.finishSplit(split))
+	f.requireExactRecords()
+}
+
+func TestWritesDuringASplitAddNothingToItsTransfer(t *testing.T) {
+	f := newFeedFixture(t)
+	split, err := f.beginSplit("m")
+	require.NoError(t, err)
+	for _, location := range []string{"first", "second"} {
+		for _, key := range []string{"a", "z"} {
+			f.executeRequest(&pb.PutObjectRequest{Key: key, Location: []byte(location)})
+		}
+	}
+	step := f.planTransfer("a", split)
+	require.Empty(t, step.chunks)
+	require.Empty(t, step.changeChunks)
+	require.NoError(t, f.countRecords(split))
+	require.NoError(t, f.finishSplit(split))
+	f.requireExactRecords()
+}
+
+func TestTrimDuringASplitAccountsForChunksThatMoveAfterItsPlan(t *testing.T) {
+	for stepCount := range 4 {
+		f := newFeedFixture(t)
+		for range 3 {
+			for _, key := range []string{"a", "z"} {
+				f.executeRequest(&pb.PutObjectRequest{Key: key})
+			}
+			f.getObject("a", "")
+		}
+		split, err := f.beginSplit("m")
+		require.NoError(t, err)
+		f.applyTransfer(f.planTransfer("a", split))
+		trim := f.planTrim("a", time.Hour, 0)
+		require.NotNil(t, trim)
+		for range stepCount {
+			f.applyTransfer(f.planTransfer("a", split))
+		}
+		f.applyTrim(trim)
+		require.Nil(t, f.planTrim("a", time.Hour, 0))
+		f.requireExactRecords()
+	}
 }

@@ -275,7 +275,10 @@ func (b *bucketWriter) flushGarbage() {
 		return
 	}
 	header := garbageChunk{spanTime: b.spanTime, wallTimeMs: b.wallTimeMs}
-	storageKey := encodeChunkKey(b.getStart(), b.pendingChunk)
-	b.set(storageKey, append(header.encode(b.valueBuffer), b.pendingGarbage...))
+	if b.isDividing() {
+		b.writeDividedGarbage(header)
+	} else {
+		b.set(encodeChunkKey(b.getStart(), b.pendingChunk), append(header.encode(b.valueBuffer), b.pendingGarbage...))
+	}
 	b.pendingGarbage, b.pendingGarbageCount = b.pendingGarbage[:0], 0
 }

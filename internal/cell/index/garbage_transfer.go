@@ -13,10 +13,10 @@ import (
 // by location, so a partition needs its own stream to be one range of each keyspace. A transfer moves items between
 // that stream and a second one, in bounded steps. An item keeps its chunk sequence and ordinal, and so its record ID.
 //
-// Invariant: during a transfer, each item of the partition is in exactly one of the two streams. A new chunk enters
-// the partition's own, and FetchGarbage delivers nothing.
+// Invariant: during a transfer, each item of the partition is in exactly one of the two streams, and FetchGarbage
+// delivers nothing. A new item enters the stream in which it stays, so no load adds to the work of a transfer.
 
-// TransferLimits let one step per commit outpace the garbage that a saturated cell creates.
+// TransferLimits bound the log entry of one step.
 var TransferLimits = MigrationLimits{WriteCount: 512, WriteSize: 1 << 20, ScanCount: 16 << 10}
 
 // transferMode changes only to joiningStreams.
@@ -83,6 +83,37 @@ func (b *bucketReader) getSourceStream() routing.Position {
 	return b.getStart()
 }
 
+func (b *bucketReader) isDividing() bool {
+	return b.transfer != nil && b.transfer.mode == dividingStream
+}
+
+// writeDividedGarbage writes the pending items, with the header of chunk, to the streams of their keys.
+func (b *bucketWriter) writeDividedGarbage(header garbageChunk) {
+	b.writeDividedChunk(header.encode(nil), b.pendingGarbage,
+		func(d *decoder) []byte { return d.readGarbageItem().key },
+		func(stream routing.Position) []byte { return encodeChunkKey(stream, b.pendingChunk) })
+}
+
+// writeDividedChunk writes header and its share of the encoded items to each stream that has any. readKey
+// consumes one item, and returns its object key. The result is the size of the items in the second stream.
+func (b *bucketWriter) writeDividedChunk(
+	header, items []byte, readKey func(*decoder) []byte, encodeKey func(stream routing.Position) []byte,
+) (secondSize int) {
+	for index, stream := range [...]routing.Position{b.getStart(), b.getPosition(b.transfer.boundary)} {
+		encoded := append(b.valueBuffer, header...)
+		for d := (decoder{remaining: items}); d.hasMore(); {
+			item := d.remaining
+			if isUpper := string(readKey(&d)) >= b.transfer.boundary; isUpper == (index == 1) {
+				encoded = append(encoded, item[:len(item)-len(d.remaining)]...)
+			}
+		}
+		if secondSize = len(encoded) - len(header); secondSize > 0 {
+			b.set(encodeKey(stream), encoded)
+		}
+	}
+	return secondSize
+}
+
 // ownsItem is false for an item that awaits pruningStream. One without a key may belong to any partition.
 func (b *bucketReader) ownsItem(item *garbageItem) bool {
 	return !b.hasBeenSplit || (item.hasKey() && isInKeyRange(item.key, b.start, b.end))
@@ -101,14 +132,14 @@ func (b *bucketWriter) addUsage(key string, change *usage) {
 		b.usage.classes = classBreakdown{}
 	}
 	b.modified = true
-	if t := b.transfer; t != nil && t.mode == dividingStream && key >= t.boundary {
+	if t := b.transfer; b.isDividing() && key >= t.boundary {
 		t.upperChange.add(change)
 	}
 }
 
 // abandonSplit precedes a change of the counters that addUsage does not attribute to a key.
 func (b *bucketWriter) abandonSplit() {
-	if b.transfer != nil && b.transfer.mode == dividingStream {
+	if b.isDividing() {
 		b.beginJoin()
 	}
 }
@@ -149,10 +180,20 @@ func PlanGarbageTransfer(
 	if bucket.transfer.mode == dividingStream && (prepared == nil || prepared.id != bucket.transfer.id) {
 		return &TransferStep{start: start, planned: bucket.transfer.transferProgress, abandonsSplit: true}, nil
 	}
+	if bucket.isDividing() {
+		return bucket.planTransferStepUntil(prepared.lastChange, limits)
+	}
 	return bucket.planTransferStep(limits)
 }
 
-func (b *bucketReader) planTransferStep(remaining MigrationLimits) (*TransferStep, error) {
+func (b *bucketReader) planTransferStep(limits MigrationLimits) (*TransferStep, error) {
+	return b.planTransferStepUntil(b.feed.last, limits)
+}
+
+// planTransferStepUntil requires that no change after lastChange leaves the source stream.
+func (b *bucketReader) planTransferStepUntil(
+	lastChange changePosition, remaining MigrationLimits,
+) (*TransferStep, error) {
 	step := &TransferStep{
 		start: b.getStart(), planned: b.transfer.transferProgress, nextChunk: b.lastSequence + 1, IsLast: true,
 	}
@@ -179,7 +220,7 @@ func (b *bucketReader) planTransferStep(remaining MigrationLimits) (*TransferSte
 		}
 		return nil
 	})
-	return step, cmp.Or(err, b.planChangeTransfer(step, remaining))
+	return step, cmp.Or(err, b.planChangeTransfer(step, lastChange, remaining))
 }
 
 // ApplyGarbageTransfer performs a step that was planned from an earlier state of the same history, unless

@@ -24,6 +24,8 @@ type Split struct {
 	lower, upper routing.Span
 	// id is that of the garbageTransfer.
 	id sequence
+	// lastChange is the end of the feed at the first step. Later changes enter the streams of their keys.
+	lastChange changePosition
 	// upperBase is nil until CountRecords. It is the usage of upper at the first step.
 	upperBase *usage
 }
@@ -47,7 +49,7 @@ func (e *Evaluator) BeginSplit(transaction kv.Transaction, scope Scope, boundary
 		return nil, err
 	}
 	bucket.setScope(scope)
-	split := &Split{lower: partition, upper: partition, id: bucket.allocateSequence()}
+	split := &Split{lower: partition, upper: partition, id: bucket.allocateSequence(), lastChange: bucket.feed.last}
 	split.lower.EndKey, split.upper.StartKey = boundary, boundary
 	if !bucket.hasBeenSplit {
 		bucket.hasBeenSplit, bucket.stateRevision = true, split.id
@@ -106,7 +108,7 @@ func (b *bucketReader) hasDeliveredKeylessIDs() (bool, error) {
 
 // checkIsPrepared rejects a partition whose preparation has been abandoned.
 func (s *Split) checkIsPrepared(b *bucketReader) error {
-	if t := b.transfer; t != nil && t.id == s.id && t.mode == dividingStream {
+	if b.isDividing() && b.transfer.id == s.id {
 		return nil
 	}
 	return newUnavailable("the preparation of the split at %v has been interrupted", s.upper.Start())
@@ -149,7 +151,7 @@ func (e *Evaluator) FinishSplit(transaction kv.Transaction, scope Scope, split *
 	}
 	lower.flushGarbage()
 	lower.flushChanges()
-	step, err := lower.planTransferStep(finalTransferLimits)
+	step, err := lower.planTransferStepUntil(split.lastChange, finalTransferLimits)
 	if err == nil && (!step.IsLast || split.upperBase == nil) {
 		err = newUnavailable("the preparation of the split at %v is incomplete", split.upper.Start())
 	}

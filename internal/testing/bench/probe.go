@@ -185,7 +185,7 @@ func (p *PreparedRun) WaitForWriteProbes(ctx context.Context) error {
 func (p *prober) haveAllAcknowledged(sendTime time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return !slices.ContainsFunc(p.cells, func(cell *probedCell) bool { return cell.acknowledgedSendTime.Before(sendTime) })
+	return !slices.ContainsFunc(p.cells, func(c *probedCell) bool { return c.acknowledgedSendTime.Before(sendTime) })
 }
 
 func (p *prober) beginOutage(cell *probedCell) {

@@ -227,7 +227,8 @@ func TestWaitForWriteProbesLastsWhileACellServesOnlyReads(t *testing.T) {
 		run.Go(func() { _, _ = prepared.RunAt(ctx, time.Time{}) })
 		time.Sleep(time.Until(outageStart) + time.Second)
 		require.NoError(t, prepared.WaitForWriteProbes(ctx))
-		require.WithinRange(t, time.Now(), outageStart.Add(outageDuration), outageStart.Add(outageDuration+2*time.Second))
+		outageEnd := outageStart.Add(outageDuration)
+		require.WithinRange(t, time.Now(), outageEnd, outageEnd.Add(2*time.Second))
 	})
 }
 

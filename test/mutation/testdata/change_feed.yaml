@@ -135,9 +135,15 @@ SplitLeavesThePendingChanges:
 
 OutdatedTrimApplies:
   package: internal/cell/index
-  original: '|| !bytes.Equal(bucket.feed.encodedFloors, trim.encodedFloors) {'
-  replacement: '{'
+  original: '!bytes.Equal(b.feed.encodedFloors, trim.encodedFloors)'
+  replacement: 'false'
   tests: TestTrimFromBeforeAMergeIsOutdated
+
+TrimIgnoresChunksThatMovedAfterItsPlan:
+  package: internal/cell/index
+  original: 'chunk.start.IsBefore(passedStart) ||'
+  replacement: 'true || chunk.start.IsBefore(passedStart) ||'
+  tests: TestTrimDuringASplitAccountsForChunksThatMoveAfterItsPlan
 
 FormerHistorySurvivesARecovery:
   package: internal/cell/index
