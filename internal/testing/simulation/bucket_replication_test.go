@@ -160,13 +160,18 @@ func TestInterruptedAndOppositeCutoversNeverGiveTwoOwners(t *testing.T) {
 			require.NoError(t, err)
 		}
 		forward.catchUp()
+		// The interruptions cover a whole cutover, however many calls that has.
+		startTime := time.Now()
+		finishCutover()
+		cutoverDuration := time.Since(startTime)
+		forward = forward.reverse()
 		ownerlessCount := 0
 		for round := range 40 {
 			var cutovers sync.WaitGroup
 			for i, pair := range []regionPair{forward, forward.reverse()}[:1+round%2] {
 				ctx, cancel := context.WithCancel(t.Context())
 				delay := time.Duration(i * forward.source.Random.IntN(60) * int(time.Millisecond))
-				time.AfterFunc(time.Duration(forward.source.Random.IntN(150))*time.Millisecond, cancel)
+				time.AfterFunc(time.Duration(forward.source.Random.Int64N(int64(cutoverDuration))), cancel)
 				cutovers.Go(func() {
 					if concurrent.Sleep(ctx, delay) {
 						_ = pair.run(ctx, replication.CutOver)
