@@ -12,7 +12,8 @@ const (
 	// hotReportLifetime is how long a replica counts as hot, and keeps its proxy, without a further reply.
 	hotReportLifetime = 5 * time.Second
 	// A latency stays valid for latencyToLifetimeRatio times its value. The slower a replica is, the rarer
-	// are the reads that try it again.
+	// are the reads that try it again. Beyond refreshInterval a lifetime at most doubles with each sample,
+	// because one slow read may only have met an outage that has ended.
 	latencyToLifetimeRatio = 16
 	minLatencyLifetime     = 250 * time.Millisecond
 	maxLatencyLifetime     = 10 * time.Second
@@ -28,6 +29,7 @@ type replicaLoad struct {
 	pendingCost int
 	// latency is a moving average over the timed reads, which is valid until expiryTime. That is 0 without a sample.
 	latency, expiryTime time.Duration
+	lifetime            time.Duration
 	// One read is timed at a time, until its reply arrives, even if another replica has answered it.
 	// timedID is its Call.id, or 0.
 	timedID       uint64
@@ -66,7 +68,9 @@ func (l *replicaLoad) endTiming(id uint64, now time.Duration) {
 func (l *replicaLoad) addSample(sample, now time.Duration) {
 	latency := l.getLatency(sample, now)
 	l.latency = latency + (sample-latency)/4
-	l.expiryTime = now + min(max(latencyToLifetimeRatio*l.latency, minLatencyLifetime), maxLatencyLifetime)
+	maxLifetime := min(max(2*l.lifetime, refreshInterval), maxLatencyLifetime)
+	l.lifetime = min(max(latencyToLifetimeRatio*l.latency, minLatencyLifetime), maxLifetime)
+	l.expiryTime = now + l.lifetime
 }
 
 func (l *replicaLoad) getLatency(defaultLatency, now time.Duration) time.Duration {

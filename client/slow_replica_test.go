@@ -137,6 +137,19 @@ func TestClient_KeepsTheHedgesOfACellWhileAnotherHasUsedItsOwn(t *testing.T) {
 	})
 }
 
+func TestClient_ReturnsToAFollowerSoonAfterItsPause(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		const outageDuration = 1500 * time.Millisecond
+		c, account := connectAndWrite(t, region, Config{Zone: "zone-2"})
+		countReadsByNode(t, region, c, account)
+		resume := region.cells[1].nodes[1].pauseProcess()
+		measureOpenLoop(t, c, account, int(outageDuration/tickInterval), tickInterval)
+		resume()
+		time.Sleep(refreshInterval + tickInterval)
+		require.Greater(t, countReadsByNode(t, region, c, account)[1], zoneReadCount*9/10)
+	})
+}
+
 func TestClient_ReturnsToItsLeaderSoonAfterOneSlowRead(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})

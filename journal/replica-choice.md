@@ -16,6 +16,9 @@ no cell, and took 3,700 reads/s behind a queue of 6 s. Three cases on one machin
 
 The change is in the client alone, and does not touch how a read is confirmed.
 
+The first version (14d3a2a2) gave one slow sample the whole lifetime. After two brief outages a client then avoided both followers for up to 10 s, which
+failed `TestFollowerReadsAreLinearizableAndSurviveMinorityFailures` in half of its runs. The lifetime now starts at 1 s and doubles.
+
 ## Options that were not built
 
 | Option | Why not |
