@@ -2,6 +2,7 @@ package callserver
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ const (
 	pollInterval        = 250 * time.Millisecond
 	// After offerLifetime, a silent proxy is dropped, and a node that has declined can be asked again.
 	offerLifetime = 6 * pollInterval
+	// For refusalLifetime after a node has declined, it gets no client before it has made an offer.
+	refusalLifetime = 10 * time.Second
 )
 
 // proxyPool finds the nodes that batch the calls to this node's hot replicas, and divides the
@@ -39,6 +42,8 @@ type proxyPool struct {
 	mutex sync.Mutex
 	// The order of offers is stable, so that clients fill few proxies.
 	offers []proxyOffer
+	// refusalTimes holds, by address, when a node has last declined.
+	refusalTimes map[string]time.Time
 	// candidates are the nodes to try next.
 	candidates []routing.Node
 	// requiredRate is the rate of calls that wanted a proxy before pollTime. callCount counts those since.
@@ -57,7 +62,7 @@ type proxyOffer struct {
 }
 
 func newProxyPool(dialer transport.Dialer, address, zone string) *proxyPool {
-	p := &proxyPool{address: address, zone: zone}
+	p := &proxyPool{address: address, zone: zone, refusalTimes: map[string]time.Time{}}
 	p.nodes = transport.NewMesh(transport.MeshConfig{Dialer: dialer, Protocol: callpb.Protocol, Receiver: p})
 	return p
 }
@@ -102,6 +107,9 @@ func (p *proxyPool) pollNodesLocked(routingMap *routing.Map, now time.Time) {
 	p.offers = slices.DeleteFunc(p.offers, func(offer proxyOffer) bool {
 		return now.Sub(offer.answerTime) > offerLifetime
 	})
+	maps.DeleteFunc(p.refusalTimes, func(_ string, refusalTime time.Time) bool {
+		return now.Sub(refusalTime) > refusalLifetime
+	})
 	for _, offer := range p.offers {
 		if offer.spareRate > 0 {
 			p.requestOffer(offer.address)
@@ -144,7 +152,11 @@ func (p *proxyPool) addCandidateLocked(now time.Time) bool {
 		address := p.candidates[0].Address
 		p.candidates = p.candidates[1:]
 		if p.findOfferLocked(address) < 0 {
-			p.offers = append(p.offers, proxyOffer{address, proxyRatePerCore, now})
+			offer := proxyOffer{address, proxyRatePerCore, now}
+			if _, hasDeclined := p.refusalTimes[address]; hasDeclined {
+				offer.spareRate = 0
+			}
+			p.offers = append(p.offers, offer)
 			p.requestOffer(address)
 			return true
 		}
@@ -171,6 +183,9 @@ func (p *proxyPool) Receive(stream *transport.Stream, messages [][]byte) error {
 	defer p.mutex.Unlock()
 	if index := p.findOfferLocked(offer.address); index >= 0 {
 		p.offers[index] = offer
+	}
+	if offer.spareRate == 0 {
+		p.refusalTimes[offer.address] = offer.answerTime
 	}
 	return nil
 }

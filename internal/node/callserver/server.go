@@ -9,6 +9,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -68,6 +69,8 @@ type Server struct {
 	proxy      *proxy
 	proxies    *proxyPools
 	limits     admission.RateLimits
+	// delayedTime is when hasHeadroom last found the node delayed, or nil.
+	delayedTime atomic.Pointer[time.Time]
 	// ctx is canceled by Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -174,8 +177,13 @@ func (s *Server) GetQueueDelay(id routing.CellID) time.Duration {
 
 // hasHeadroom reports whether the node can be a proxy without harm to its own cells.
 func (s *Server) hasHeadroom(now time.Time) bool {
-	delay := s.config.NodeDelay.Delay() + s.config.NodeDelay.ShortestRoundTrip(now)
-	return !s.config.ControlOnly && delay < hotCallDelay && s.countHotReplicas(now) == 0
+	if s.config.NodeDelay.Delay()+s.config.NodeDelay.ShortestRoundTrip(now) >= hotCallDelay {
+		s.delayedTime.Store(new(now))
+	}
+	// A node that is short of CPU time is prompt again as soon as its clients have left.
+	delayedTime := s.delayedTime.Load()
+	wasDelayed := delayedTime != nil && now.Sub(*delayedTime) < refusalLifetime
+	return !s.config.ControlOnly && !wasDelayed && s.countHotReplicas(now) == 0
 }
 
 // getSpareProxyRate returns the node's offer to hot replicas elsewhere, in calls per second.
