@@ -92,7 +92,12 @@ func (b *leaderBalancer) evacuateLeaders(ctx context.Context) error {
 		}
 		work := idleLeaderWork + b.costs.GetCellWork(cell.ID).Leader
 		predictLoad := func(node string) float64 { return (leaderWork[node] + work) * b.costs.GetNodeCost(node) }
-		if candidates := b.listCandidates(cell, reserved, 0); len(candidates) > 0 {
+		candidates := b.listCandidates(cell, reserved, 0)
+		if len(candidates) == 0 {
+			// Each cell would otherwise choose for itself when the node stops, and all might choose the same.
+			candidates = b.listCapableVoters(cell, reserved, 0)
+		}
+		if len(candidates) > 0 {
 			target := slices.MinFunc(candidates, func(x, y string) int {
 				return cmp.Compare(predictLoad(x), predictLoad(y))
 			})
@@ -100,7 +105,7 @@ func (b *leaderBalancer) evacuateLeaders(ctx context.Context) error {
 			transfers = append(transfers, placement.LeaderTransfer{Cell: cell.ID, From: cell.Status.Leader, To: target})
 		}
 	}
-	b.transferLeaders(ctx, transfers)
+	b.transferLeaders(ctx, b.dropSilentDestinations(ctx, transfers))
 	return nil
 }
 
@@ -267,15 +272,20 @@ func estimatePartitionWork(cell *status.CellView, start routing.Position) placem
 }
 
 func (b *leaderBalancer) listCandidates(
-	cell *status.CellView,
-	reserved reservations,
-	minUptime time.Duration,
+	cell *status.CellView, reserved reservations, minUptime time.Duration,
+) []string {
+	return slices.DeleteFunc(b.listCapableVoters(cell, reserved, minUptime), b.reports.DeclinesLeadership)
+}
+
+// listCapableVoters includes the nodes that decline the leadership.
+func (b *leaderBalancer) listCapableVoters(
+	cell *status.CellView, reserved reservations, minUptime time.Duration,
 ) []string {
 	var nodes []string
 	for _, member := range cell.Status.Replicas {
 		uptime := min(b.getProcessUptime(member.Node), time.Since(b.failures.lastUnreachableAt[member.Node]))
 		isAvailable := member.Voter && reserved.explainUnavailable(member) == ""
-		isSlow := cell.FindProgress(member.Id).GetSlow() || b.reports.DeclinesLeadership(member.Node)
+		isSlow := cell.FindProgress(member.Id).GetSlow()
 		isRefused := b.refusedNodes.isDelayed(member.Node) ||
 			b.refusedReplicas.isDelayed(cellNode{cell.ID, member.Node})
 		if isAvailable && !isSlow && uptime >= minUptime && !isRefused {

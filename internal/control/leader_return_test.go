@@ -119,6 +119,20 @@ func TestRefusalInOneEvacuationDoesNotExcludeTheNodeFromTheNext(t *testing.T) {
 	})
 }
 
+func TestEvacuationSpreadsLeadersOverNodesThatAllDecline(t *testing.T) {
+	runInRegion(t, twelveCellTopology, func(t *testing.T, r *testRegion) {
+		r.startSlowLoad()
+		decliningMachine, others := linearMachine, []string{"node-01", "node-02", "node-03"}
+		decliningMachine.DeclinesLeadership = true
+		r.SetMachine(decliningMachine, others...)
+		r.requireAccepted(maintenance, "node-04")
+		require.Zero(t, r.countDataLeaders("node-04"))
+		for _, name := range others {
+			require.InDelta(t, r.cellCount/3, r.countDataLeaders(name), 1, name)
+		}
+	})
+}
+
 func TestRestartEndsTheBackoffOfARefusedNode(t *testing.T) {
 	runInRegion(t, twelveCellTopology, func(t *testing.T, r *testRegion) {
 		r.startSlowLoad("node-01", "node-02", "node-03")

@@ -294,7 +294,7 @@ func (n *Node) openCrashLog() *crashlog.Log {
 }
 
 func (n *Node) openHost() (err error) {
-	processDelay := &n.delay
+	processDelay, diskReads := &n.delay, &scheduling.DiskMeter{}
 	n.runInBackground(processDelay.Run)
 	n.callStats = callstats.NewNode(callstats.Config{
 		GetMap: n.maps.Current, ProcessDelay: processDelay, Logger: n.config.Logger,
@@ -306,6 +306,7 @@ func (n *Node) openHost() (err error) {
 	n.engine = storage.NewEngine(storage.EngineConfig{
 		Budget:    n.budget,
 		Loop:      n.loop,
+		Disk:      diskReads,
 		FS:        n.config.FS,
 		CacheSize: n.config.CacheSizeBytes,
 		Crashes:   n.openCrashLog(),
@@ -329,6 +330,7 @@ func (n *Node) openHost() (err error) {
 		LogWrites:      n.logWrites,
 		ProcessDelay:   processDelay,
 		Congestion:     &scheduling.CongestionMeter{},
+		Disk:           diskReads,
 		ObserveLogSync: n.callStats.RecordLogSync,
 
 		HasOtherHotReplica: func(id routing.CellID) bool { return n.calls.HasOtherHotReplica(id) },

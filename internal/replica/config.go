@@ -68,9 +68,10 @@ type NodeConfig struct {
 	Ticker *Ticker
 	// LogWrites, unless it is nil, syncs logs without blocking a thread.
 	LogWrites *directio.Queue
-	// ProcessDelay and Congestion may be nil.
+	// ProcessDelay, Congestion and Disk may be nil.
 	ProcessDelay *scheduling.DelayMeter
 	Congestion   *scheduling.CongestionMeter
+	Disk         *scheduling.DiskMeter
 	// HasOtherHotReplica may be nil. While it is true, the replica transfers and declines the leadership.
 	HasOtherHotReplica func(routing.CellID) bool
 	// GetQueueDelay may be nil. It returns how long calls wait in the node's queue for a cell, and must not block.

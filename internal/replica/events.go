@@ -113,6 +113,7 @@ func (r *Replica) tickLeaderLocked(lead *leadership, heartbeatDue bool) {
 	r.reconciler.startIfNeededLocked(lead)
 	r.policy.leaveIfStalledLocked(lead)
 	r.policy.leaveIfSlowLocked(lead)
+	r.policy.leaveIfDiskReadsSlowlyLocked(lead)
 	r.transfers.orderEarlyCampaignLocked(lead, r.writer.lastQueuedIndex)
 	if heartbeatDue {
 		r.sendHeartbeatLocked(lead)

@@ -43,6 +43,7 @@ type speedMonitor struct {
 	outbox     *outbox
 	process    *scheduling.DelayMeter
 	congestion *scheduling.CongestionMeter
+	disk       *scheduling.DiskMeter
 
 	hasOtherHotReplica func(routing.CellID) bool
 	getCellQueueDelay  func(routing.CellID) time.Duration
@@ -66,11 +67,12 @@ func (m *speedMonitor) getCellID() routing.CellID {
 	return routing.CellID(m.local.descriptor.Load().CellId)
 }
 
+// getQueueDelay includes the queue that the load of a leader would form at a disk which is known to be slow.
 func (m *speedMonitor) getQueueDelay() time.Duration {
 	if m.getCellQueueDelay == nil {
-		return 0
+		return m.disk.GetKnownDelay()
 	}
-	return m.getCellQueueDelay(m.getCellID())
+	return max(m.getCellQueueDelay(m.getCellID()), m.disk.GetKnownDelay())
 }
 
 // getShortestRoundTrip returns the shortest round trip that a follower or its node has measured, or 0.
@@ -115,7 +117,7 @@ func (m *speedMonitor) recordTick(isSlow bool) bool {
 
 func (m *speedMonitor) declineLeadership() {
 	m.slowTickCount = 0
-	m.declineEndTick = m.local.tickCount + declineTicks
+	m.declineEndTick = max(m.declineEndTick, m.local.tickCount+declineTicks)
 }
 
 func (m *speedMonitor) isDecliningLeadership() bool {

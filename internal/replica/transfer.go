@@ -82,15 +82,20 @@ func (t *transferrer) chooseSuccessorLocked(lead *leadership, isEligible func(*p
 
 // isLastResortLocked reports whether voter declines the leadership, or is about to be stopped or removed.
 func (t *transferrer) isLastResortLocked(voter *peer) bool {
+	return voter.declinesLeadership || voter.id == t.local.descriptor.Load().Replacement.GetOldReplicaId() ||
+		t.hasPermit(voter.id)
+}
+
+func (t *transferrer) hasPermit(replicaID uint64) bool {
 	descriptor := t.local.descriptor.Load()
-	return voter.declinesLeadership || voter.id == descriptor.Replacement.GetOldReplicaId() ||
-		membership.HasPermit(descriptor, descriptor.FindMember(voter.id).GetNode())
+	return membership.HasPermit(descriptor, descriptor.FindMember(replicaID).GetNode())
 }
 
 // canTakeOverLocked reports whether voter accepts the leadership, and is not much slower than the leader.
+// It cannot decline if the leader is about to be stopped.
 func (t *transferrer) canTakeOverLocked(lead *leadership, voter *peer) bool {
-	now := time.Now()
-	return !voter.declinesLeadership && !isMuchHigher(voter.estimateCallDelay(now), t.speed.getLeaderDelay(lead, now))
+	now, isAccepted := time.Now(), !voter.declinesLeadership || t.hasPermit(t.local.id)
+	return isAccepted && !isMuchHigher(voter.estimateCallDelay(now), t.speed.getLeaderDelay(lead, now))
 }
 
 func (t *transferrer) startTransferLocked(lead *leadership, successorID uint64) {

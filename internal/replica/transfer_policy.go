@@ -2,6 +2,8 @@ package replica
 
 import (
 	"time"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const (
@@ -13,6 +15,10 @@ const (
 	// maxSuccessorPenalty bounds what a voter's queue or its being a last resort adds to its call delay,
 	// so that neither keeps a leader which makes no progress.
 	maxSuccessorPenalty = 900 * time.Millisecond
+	// A saturated disk is slow from minSlowDiskDelay, which means 160 reads per second. A successor's delay must
+	// be lower by slowDiskFactor, because the rates of equal disks vary, and its caches are cold.
+	minSlowDiskDelay = 200 * time.Millisecond
+	slowDiskFactor   = 4
 )
 
 // transferPolicy decides whether a leader leaves without being asked to. One rule covers every transferCause:
@@ -149,6 +155,25 @@ func (p *transferPolicy) leaveIfSlowLocked(lead *leadership) {
 	}
 	isPersistentlySlow := p.speed.recordTick(successor != nil)
 	if isPersistentlySlow && p.leaveIfAllowedLocked(lead, cause) {
+		p.local.counters.SlowTransfers++
+	}
+}
+
+// leaveIfDiskReadsSlowlyLocked replaces a leader whose disk cannot keep up with its reads. Followers can
+// answer the clients' reads, but each write needs the leader's.
+func (p *transferPolicy) leaveIfDiskReadsSlowlyLocked(lead *leadership) {
+	delay := p.speed.disk.GetCurrentDelay()
+	if delay < minSlowDiskDelay+p.delayAllowance {
+		return
+	}
+	isBetter := func(voter *peer) bool {
+		return !p.transfers.isLastResortLocked(voter) &&
+			delay > slowDiskFactor*(voter.estimateCallDelay(time.Now())+voter.queueDelay)
+	}
+	cause := transferCause{description: "the disk reads slowly", delay: delay, isBetter: isBetter}
+	if p.leaveIfAllowedLocked(lead, cause) {
+		// Without a leader's load the disk looks fast, and the balancer would bring that back.
+		p.speed.declineEndTick = p.local.tickCount + uint64(scheduling.SlowDiskLifetime/tickInterval)
 		p.local.counters.SlowTransfers++
 	}
 }

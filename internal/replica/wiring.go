@@ -60,6 +60,7 @@ func (r *Replica) connectRoles() {
 	r.speed = speedMonitor{
 		local: &r.local, outbox: &r.outbox, process: r.config.Node.ProcessDelay, congestion: r.config.Node.Congestion,
 		hasOtherHotReplica: r.config.Node.HasOtherHotReplica, getCellQueueDelay: r.config.Node.GetQueueDelay,
+		disk: r.config.Node.Disk,
 	}
 	r.transfers = transferrer{local: &r.local, raft: &r.raft, outbox: &r.outbox, speed: &r.speed}
 	r.policy = transferPolicy{

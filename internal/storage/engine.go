@@ -42,6 +42,8 @@ type EngineConfig struct {
 	Loop *scheduling.Loop
 	// Budget paces flushes, compactions and long scans. Engine.Close closes it.
 	Budget *scheduling.Budget
+	// Disk, unless it is nil, measures the reads that wait for the disk.
+	Disk *scheduling.DiskMeter
 	// Crashes may be nil.
 	Crashes *crashlog.Log
 	// CacheSize is the size in bytes of all caches and memtables.

@@ -31,6 +31,8 @@ func (f readFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		f.cold.prepareRead(f.File, offset)
 	}
 	f.store.health.waitForRetryIfFailed()
+	f.store.engine.config.Disk.BeginRead()
+	defer f.store.engine.config.Disk.EndRead()
 	if usesDescriptor && readFromDisk(f.File, buffer, offset) {
 		return len(buffer), nil
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	Latency time.Duration
 	// GetQueueDelay, if set, supplies replica.NodeConfig.GetQueueDelay.
 	GetQueueDelay func(*Node) time.Duration
+	// GetDiskMeter, if set, supplies replica.NodeConfig.Disk.
+	GetDiskMeter func(*Node) *scheduling.DiskMeter
 	// Loop, if set, runs the tasks of all replicas.
 	Loop *scheduling.Loop
 	// NewStateMachine is called at each start of a node, whose Store is open. The

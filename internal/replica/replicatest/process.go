@@ -93,6 +93,9 @@ func (p *process) startRun() error {
 	if options.GetQueueDelay != nil {
 		config.Node.GetQueueDelay = func(routing.CellID) time.Duration { return options.GetQueueDelay(node) }
 	}
+	if options.GetDiskMeter != nil {
+		config.Node.Disk = options.GetDiskMeter(node)
+	}
 	if options.NewStateMachine != nil {
 		config.StateMachine = options.NewStateMachine(node)
 	}
