@@ -20,7 +20,7 @@ const (
 	maxRestoreStepSize        = 128 << 10
 	maxPendingRestoreSteps    = 8
 	// partitionOutageTimeout is how long a restore waits for a partition before its first step.
-	partitionOutageTimeout = 3 * exchangeTimeout
+	partitionOutageTimeout = exchangeTimeout
 )
 
 // BucketRestorer returns buckets to earlier states during one term.
@@ -91,7 +91,7 @@ func (r BucketRestorer) ConfirmState(ctx context.Context, order index.RestoreOrd
 // It reserves none while one is down.
 func (r BucketRestorer) ReserveRestore(ctx context.Context, order index.RestoreOrder) error {
 	err := r.reachPartitions(ctx, order, func(ctx context.Context, order index.RestoreOrder) error {
-		_, err := r.partitions.describePartitions(ctx, order.Key)
+		_, err := r.partitions.descriptions.waitForRound(ctx, order.Key)
 		return err
 	})
 	if err != nil {
@@ -115,6 +115,8 @@ func (r BucketRestorer) EndReservation(ctx context.Context, order index.RestoreO
 		return err
 	}
 	if status, _ := r.partitions.readStatus(order.GetStart()); status.NeedsExchange {
+		ctx, cancel := context.WithTimeout(ctx, minClosingTimeout)
+		defer cancel()
 		_ = r.publishRestore(ctx, order) // The maintenance repeats it.
 	}
 	return nil
@@ -275,7 +277,7 @@ func (r BucketRestorer) publishRestore(ctx context.Context, order index.RestoreO
 	if !isFirstOfSeveral(order) {
 		return nil
 	}
-	if _, err := r.partitions.publishState(ctx, order.Key); err != nil {
+	if _, err := r.partitions.publications.waitForRound(ctx, order.Key); err != nil {
 		r.partitions.requestMaintenance(order.GetStart())
 		return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, err.Error())
 	}

@@ -6,6 +6,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -60,6 +61,8 @@ type Call struct {
 	deletionRefusal *cellindexv1.Error
 	// needsPublication means that result must wait until all partitions have the state of the bucket.
 	needsPublication bool
+	// publishedState is set for a read of the settings that has waited for a publication.
+	publishedState *peerpb.BucketState
 	// garbagePage is set while a FetchGarbage awaits its garbageDelivery.
 	garbagePage *index.GarbagePage
 	// changeWaiter is set once a ReadChanges has begun its wait.

@@ -74,7 +74,7 @@ func (l *Leader) readChanges(view *storage.View, call *Call, mode readMode) (*ce
 		return nil, err
 	}
 	scope.RecentBuckets = spanChanges{&l.changes, record.TimeOffset}
-	response, err := l.cell.readInMode(view, scope, call.Request, mode)
+	response, err := l.cell.readInMode(view, scope, call, mode)
 	request, page := call.Request.GetReadChanges(), response.GetReadChanges()
 	// With start_at_end, the second evaluation would start after the awaited change.
 	mayWait := call.Request.IsLongPoll() && !request.StartAtEnd && call.changeWaiter == nil

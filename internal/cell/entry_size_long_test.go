@@ -87,7 +87,8 @@ func TestLargestDeletionTravelsInSmallMessages(t *testing.T) {
 	})
 }
 
-// Each unlisted part logs the object key three times: in its deletion, its garbage item and its release.
+// Each unlisted part logs the object key three times: in its deletion, its garbage item and its release. A completion
+// that omits more than half of the parts logs only the others.
 func TestJournalRecordOfTheLargestCompletionFitsInAMessage(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		const partCount, maxFieldSize = 10_000, 1024
@@ -98,15 +99,16 @@ func TestJournalRecordOfTheLargestCompletionFitsInAMessage(t *testing.T) {
 		for index := range int32(partCount) {
 			f.executeRequest(&cellindexv1.UploadPartRequest{
 				Account: account, Bucket: bucket, Key: key, UploadId: uploadID, PartNumber: index + 1, Etag: etag,
-				Location: fmt.Appendf(nil, "%0*d", maxFieldSize, index),
+				Location: fmt.Appendf(nil, "%0*d", maxFieldSize, index), Size: 5 << 20,
 			})
 		}
-		entrySize := f.measureEntryDuringMove(t, func() {
-			f.executeRequest(&cellindexv1.CompleteMultipartUploadRequest{
-				Account: account, Bucket: bucket, Key: key, UploadId: uploadID,
-				Parts: []*cellindexv1.CompletedPart{{PartNumber: 1, Etag: etag}},
-			})
-		})
+		completion := &cellindexv1.CompleteMultipartUploadRequest{
+			Account: account, Bucket: bucket, Key: key, UploadId: uploadID,
+		}
+		for index := range int32(partCount / 2) {
+			completion.Parts = append(completion.Parts, &cellindexv1.CompletedPart{PartNumber: index + 1, Etag: etag})
+		}
+		entrySize := f.measureEntryDuringMove(t, func() { f.executeRequest(completion) })
 		// The entry has the effects and their copy in the journal, which a move sends as one message.
 		require.Less(t, entrySize/2, transport.MaxMessageSize)
 		require.Greater(t, entrySize/2, partCount*maxFieldSize)

@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -40,6 +41,15 @@ func (p *Partitions) BeginSplit(ctx context.Context, boundary routing.Position) 
 	})
 }
 
+// CountEntries commits an entry, and returns its number.
+func (l *Leader) CountEntries(ctx context.Context) (count uint64) {
+	_ = l.proposeEntry(func(_ kv.Transaction, e *entry) error {
+		count = uint64(e.sequence)
+		return nil
+	}).Wait(ctx)
+	return count
+}
+
 // HasWritesBeforeBulkCommand reports whether the entry of a command that may ingest tables has a write before it.
 func (l *Leader) HasWritesBeforeBulkCommand(ctx context.Context) (hasWrites bool, _ error) {
 	err := l.proposeBulk(func(transaction *storage.Transaction, _ *entry) error {
@@ -47,4 +57,9 @@ func (l *Leader) HasWritesBeforeBulkCommand(ctx context.Context) (hasWrites bool
 		return nil
 	}).Wait(ctx)
 	return hasWrites, err
+}
+
+// BlockScans takes the turn of request in the queue of long scans until release is closed.
+func (c *Cell) BlockScans(request cellindexv1.RequestBody, release <-chan struct{}) {
+	c.scans.tryEnqueue(getScanFlow(request.Envelope()), func() { <-release })
 }

@@ -9,13 +9,21 @@ import (
 	"github.com/vokara/cellindex/internal/replica"
 )
 
-// maxGarbageFetchDuration ends a page early on a slow disk, well before its caller's timeout.
-const maxGarbageFetchDuration = time.Second
+const (
+	// maxGarbageFetchDuration ends a page early on a slow disk or in a long history.
+	maxGarbageFetchDuration = time.Second
+	// A page also takes at most this part of its remaining timeout. The pages of many collectors, which are read
+	// one at a time, thus shrink instead of expiring.
+	garbageTimeoutDivisor = 5
+)
 
 // fetchGarbage reads the page of call. A page with records has no response before its garbageDelivery.
 func fetchGarbage(view kv.Reader, scope index.Scope, call *Call) (*cellindexv1.Response, error) {
-	startTime := time.Now()
-	isOverdue := func() bool { return time.Since(startTime) > maxGarbageFetchDuration }
+	startTime, limit := time.Now(), maxGarbageFetchDuration
+	if !call.ExpiryTime.IsZero() {
+		limit = min(limit, call.ExpiryTime.Sub(startTime)/garbageTimeoutDivisor)
+	}
+	isOverdue := func() bool { return time.Since(startTime) > limit }
 	page, err := index.FetchGarbage(view, scope, call.Request.GetFetchGarbage(), isOverdue)
 	if err != nil {
 		return nil, err

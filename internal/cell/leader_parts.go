@@ -5,7 +5,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // leaderParts are the parts of a Leader. Each lists its dependencies, and none refers to the Leader.
@@ -34,12 +33,7 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 	}
 	retention.initialize(settings, loggedTime)
 	clocks := &voterClocks{config: &l.cell.config, term: l.term, getReplica: l.getReplica}
-	partitions := &Partitions{
-		cell: l.cell, term: l.term, proposeEntry: l.proposeEntry, getOwnership: l.Ownership,
-		newWriteScope: l.newWriteScope, getReleasedTime: l.GetReleasedTime,
-		transferSlot: make(chan struct{}, 1), isRequested: map[routing.Position]bool{},
-		baselines: newRestoreBaselines(l.term, l.cell),
-	}
+	partitions := newPartitions(l)
 	trimmer := &changeTrimmer{retention: retention, partitions: partitions, checkRequests: make(chan struct{}, 1)}
 	contents := &ContentScanner{
 		store: store, getOwnership: l.applied.Load, readClock: l.readClock,

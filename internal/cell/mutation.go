@@ -211,7 +211,7 @@ func (m *mutation) newForeignDeadlineError() *cellindexv1.Error {
 // isExpired reports whether the caller's timeout has ended before the execution started. A mutation with a
 // lookahead has started: refusing it would make every retry repeat a scan that is longer than the timeout.
 func (m *mutation) isExpired() bool {
-	return m.lookahead == nil && !m.ExpiryTime.IsZero() && time.Until(m.ExpiryTime) < 0
+	return m.lookahead == nil && (*Call)(m).hasExpired()
 }
 
 func (m *mutation) checkDeadlineDistance() *cellindexv1.Error {

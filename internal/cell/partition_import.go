@@ -52,7 +52,7 @@ func (p *Partitions) hideBucket(
 	ctx context.Context, key routing.Key, request *cellindexv1.BeginImportRequest,
 ) ([]*peerpb.BucketStateResult, error) {
 	defer p.requestMaintenance(key.Start())
-	if _, err := p.closeBucket(ctx, key); err != nil {
+	if _, err := p.closings.waitForRound(ctx, key); err != nil {
 		return nil, convertImportError(err)
 	}
 	err := p.execute(ctx, key.Start(), func(transaction kv.Transaction, e *entry, scope index.Scope) error {
@@ -110,9 +110,9 @@ func (p *Partitions) describeImport(
 // publishImport publishes the state of the bucket at key, and then returns the result of each partition.
 func (p *Partitions) publishImport(ctx context.Context, key routing.Key) ([]*peerpb.BucketStateResult, error) {
 	defer p.requestMaintenance(key.Start())
-	if _, err := p.publishState(ctx, key); err != nil {
+	if _, err := p.publications.waitForRound(ctx, key); err != nil {
 		return nil, convertImportError(err)
 	}
-	partitions, err := p.describePartitions(ctx, key)
+	partitions, err := p.descriptions.waitForRound(ctx, key)
 	return partitions, convertImportError(err)
 }

@@ -19,23 +19,36 @@ const maintenanceInterval = time.Second
 
 // run finishes what a crash, a recovery or a failed call has left undone in the partitions, until the term ends.
 func (p *Partitions) run() {
+	defer p.descriptions.waitUntilIdle()
+	defer p.publications.waitUntilIdle()
+	defer p.closings.waitUntilIdle()
 	var maintenances sync.WaitGroup
 	p.setMaintenances(&maintenances)
 	defer maintenances.Wait()
 	defer p.setMaintenances(nil)
+	var previous *ownership.State
 	for {
 		state, changed := p.getOwnership()
-		for _, record := range state.ListOwned() {
-			// The scan of the contents finds the work of a whole bucket.
-			for _, key := range [...]routing.Key{record.Span.First, record.Span.Last} {
-				if partition := record.Span.ClipToBucket(key); partition.IsPartial() {
-					p.requestMaintenance(partition.Start())
-				}
-			}
+		if state != previous {
+			p.maintainChangedPartitions(previous, state)
 		}
-		for current := state; current == state; current, changed = p.getOwnership() {
-			if concurrent.WaitForClose(p.term, changed) != nil {
-				return
+		if previous = state; concurrent.WaitForClose(p.term, changed) != nil {
+			return
+		}
+	}
+}
+
+// maintainChangedPartitions skips each record that previous, which may be nil, has too. Every change of ownership
+// would otherwise start work for all partitions of the cell.
+func (p *Partitions) maintainChangedPartitions(previous, state *ownership.State) {
+	for _, record := range state.ListOwned() {
+		if previous != nil && previous.HasRecord(record) {
+			continue
+		}
+		// The scan of the contents finds the work of a whole bucket.
+		for _, key := range [...]routing.Key{record.Span.First, record.Span.Last} {
+			if partition := record.Span.ClipToBucket(key); partition.IsPartial() {
+				p.requestMaintenance(partition.Start())
 			}
 		}
 	}
@@ -88,13 +101,17 @@ func (p *Partitions) maintainPartition(start routing.Position) {
 			return
 		}
 		isOverdue := status.ClosedRevision != 0 && status == previous
+		isAbandoned := isOverdue
+		if status.NeedsExchange {
+			isAbandoned = status.ClosedRevision != 0 && !p.closings.isRunning(start.Key)
+		}
 		switch isFirst := start.ObjectKey == ""; {
 		case status.NeedsRepair:
 			err = p.repairPartition(start)
-		case isFirst && status.NeedsExchange:
-			_, err = p.publishState(p.term, start.Key)
-		case isFirst && isOverdue:
+		case isFirst && isAbandoned:
 			err = p.reopenBucket(start.Key, status.ClosedRevision)
+		case isFirst && status.NeedsExchange:
+			_, err = p.publications.waitForRound(p.term, start.Key)
 		case status.NeedsExchange || isOverdue:
 			err = p.exchangeWithFirstPartition(start)
 		}
@@ -102,7 +119,11 @@ func (p *Partitions) maintainPartition(start routing.Position) {
 			err = errors.Join(err, p.finishTransfer(start))
 		}
 		mayRepeatAtOnce := err == nil && status != previous && status.ClosedRevision == 0
-		if previous = status; !mayRepeatAtOnce && !concurrent.Sleep(p.term, maintenanceInterval) {
+		interval := maintenanceInterval
+		if start.ObjectKey == "" && status.ClosedRevision != 0 && !status.NeedsExchange {
+			interval += p.getClosingDuration() // The deletion can need a Lookahead, and so a commit of its own.
+		}
+		if previous = status; !mayRepeatAtOnce && !concurrent.Sleep(p.term, interval) {
 			return
 		}
 	}
@@ -110,6 +131,19 @@ func (p *Partitions) maintainPartition(start routing.Position) {
 
 // readStatus returns the zero status unless an owned partition starts at start.
 func (p *Partitions) readStatus(start routing.Position) (status index.PartitionStatus, _ error) {
+	isDecided := false
+	_ = p.readPartition(p.term, start, func(view *storage.View, scope index.Scope) (err error) {
+		if scope.Span.Start() == start {
+			status, err = index.ReadPartitionStatus(view, scope)
+			isDecided = err == nil && !status.NeedsRepair
+		}
+		return err
+	})
+	if isDecided {
+		return status, nil
+	}
+	// A view can be ahead of the applied ownership. The stored one agrees with it, but lists all partitions.
+	status = index.PartitionStatus{}
 	err := p.readView(p.term, scheduling.AwaitedWork, func(view *storage.View) error {
 		state, err := p.cell.readCachedOwnership(view)
 		if err != nil {

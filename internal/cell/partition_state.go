@@ -14,81 +14,21 @@ import (
 	"github.com/vokara/cellindex/internal/cell/index"
 )
 
+// This file has the rounds in which the first partition of a bucket exchanges with all others.
+
 const (
-	// exchangeTimeout outlasts an election and the fence of a move.
-	exchangeTimeout            = 5 * time.Second
-	exchangeRetryInterval      = 50 * time.Millisecond
 	maxConcurrentExchangeCount = 64
+	// minClosingTimeout outlasts an election and the fence of a move. It is below exchangeTimeout, because the
+	// partitions that have closed refuse writes while another does not answer.
+	minClosingTimeout = 5 * time.Second
 )
 
-// errNeedsClosing marks a DeleteBucket that must be evaluated again after closeBucket.
-var errNeedsClosing = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, index.ErrNeedsClosing.Error())
-
-// ExchangeFunc is the type of Partitions.ExchangeBucketState.
-type ExchangeFunc func(context.Context, routing.Position, *peerpb.BucketState) (*peerpb.BucketStateResult, error)
-
-// ExchangeBucketState commits index.Evaluator.ExchangeBucketState in the partition that contains position.
-func (p *Partitions) ExchangeBucketState(
-	ctx context.Context, position routing.Position, received *peerpb.BucketState,
-) (*peerpb.BucketStateResult, error) {
-	if received != nil {
-		defer p.requestMaintenance(position)
-	}
-	return p.exchangeState(ctx, position, received)
-}
-
-// exchangeState also keeps the baseline of a restore that the partition adopts.
-func (p *Partitions) exchangeState(
-	ctx context.Context, position routing.Position, received *peerpb.BucketState,
-) (*peerpb.BucketStateResult, error) {
-	if received.GetRestoreId() != 0 {
-		select {
-		case p.baselines.exchangeSlot <- struct{}{}:
-			defer func() { <-p.baselines.exchangeSlot }()
-		case <-ctx.Done():
-			return nil, errPartitionWorkStopped
-		}
-	}
-	var result *peerpb.BucketStateResult
-	var start routing.Position
-	var previousID index.RestoreID
-	err := p.execute(ctx, position, func(transaction kv.Transaction, e *entry, scope index.Scope) (err error) {
-		e.buckets.RecordChange(scope.Revision, position.Key)
-		start = scope.Span.Start()
-		if previousID, err = index.ReadRestoreID(transaction, start); err == nil {
-			result, err = e.evaluator.ExchangeBucketState(transaction, scope, received)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if id := index.RestoreID(result.State.RestoreId); id > previousID {
-		p.baselines.addBaseline(start, id)
-	}
-	return result, nil
-}
-
-// exchangeWithOwner is ExchangeBucketState in whichever cell owns position. It retries until exchangeTimeout.
-func (p *Partitions) exchangeWithOwner(
-	ctx context.Context, position routing.Position, sent *peerpb.BucketState,
-) (*peerpb.BucketStateResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
-	for {
-		exchange := p.cell.config.ExchangeBucketState
-		if state, _ := p.getOwnership(); exchange == nil || state.FindOwned(position) != nil {
-			exchange = p.ExchangeBucketState
-		}
-		result, err := exchange(ctx, position, sent)
-		if err == nil {
-			return result, nil
-		}
-		if !concurrent.Sleep(ctx, exchangeRetryInterval) {
-			return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
-				"the partition with key %q did not answer within %v: %v", position.ObjectKey, exchangeTimeout, err)
-		}
-	}
+// publication is the outcome of publishState.
+type publication struct {
+	// state is set if every partition has it, or a later one.
+	state *peerpb.BucketState
+	// deletionRefusal is set if a partition has refused a closed state.
+	deletionRefusal string
 }
 
 // exchangeWithLaterPartitions sends a state, which may be nil, to each partition from second on, and returns
@@ -97,7 +37,7 @@ func (p *Partitions) exchangeWithOwner(
 // The boundaries in the routing map only divide the work. Each result names the next partition, so an outdated
 // map, a split or a merge makes it omit no key.
 func (p *Partitions) exchangeWithLaterPartitions(
-	ctx context.Context, second routing.Position, sent *peerpb.BucketState,
+	ctx context.Context, second routing.Position, sent *peerpb.BucketState, timeout time.Duration,
 ) ([]*peerpb.BucketStateResult, error) {
 	if second.ObjectKey == "" {
 		return nil, nil
@@ -111,7 +51,7 @@ func (p *Partitions) exchangeWithLaterPartitions(
 	results, errs := make([][]*peerpb.BucketStateResult, len(starts)), make([]error, len(starts))
 	exchangeUpToNextStart := func(ctx context.Context, i int, next string) error {
 		for next != "" && (i+1 == len(starts) || next < starts[i+1]) {
-			result, err := p.exchangeWithOwner(ctx, routing.Position{Key: second.Key, ObjectKey: next}, sent)
+			result, err := p.exchangeWithOwner(ctx, routing.Position{Key: second.Key, ObjectKey: next}, sent, timeout)
 			if errs[i] = err; err != nil {
 				break
 			}
@@ -133,16 +73,17 @@ func (p *Partitions) listRoutedPartitions(key routing.Key) []routing.Route {
 }
 
 // publishState returns once every partition has the state that the first has now, or a later one.
-// It reopens a closed bucket that any partition refuses or fails to close, and returns that refusal.
-func (p *Partitions) publishState(ctx context.Context, key routing.Key) (deletionRefusal string, _ error) {
+// It reopens a closed bucket that any partition refuses or fails to close. Only publications runs it.
+func (p *Partitions) publishState(ctx context.Context, key routing.Key) (published publication, _ error) {
+	defer p.requestMaintenance(key.Start())
 	var newer *peerpb.BucketState
 	for {
-		first, err := p.ExchangeBucketState(ctx, key.Start(), newer)
+		first, err := p.exchangeState(ctx, key.Start(), newer, false)
 		if err != nil {
-			return deletionRefusal, err
+			return published, err
 		}
 		own, second := first.State, routing.Position{Key: key, ObjectKey: first.EndKey}
-		results, err := p.exchangeWithLaterPartitions(ctx, second, own)
+		results, err := p.sendState(ctx, second, own)
 		var refusing *peerpb.BucketStateResult
 		newer = nil
 		for _, result := range results {
@@ -155,34 +96,57 @@ func (p *Partitions) publishState(ctx context.Context, key routing.Key) (deletio
 		switch {
 		case newer != nil:
 		case err == nil && refusing == nil:
-			return deletionRefusal, p.finishPublication(ctx, key, own.Revision)
+			published.state = own
+			return published, p.finishPublication(ctx, key, own.Revision)
 		// Reopening raises the revision, so a recovered state would replace a later one that err has hidden.
 		case own.IsClosed && (err == nil || !own.IsUnconfirmed):
-			deletionRefusal = refusing.GetDeletionRefusal()
+			published.deletionRefusal = refusing.GetDeletionRefusal()
 			if err := cmp.Or(p.reopenBucket(key, own.Revision), err); err != nil {
-				return deletionRefusal, err
+				return published, err
 			}
 		case err != nil:
-			return deletionRefusal, err
+			return published, err
 		default:
-			return deletionRefusal, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
+			return published, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
 				"the partition before key %q has not adopted revision %d", refusing.EndKey, own.Revision)
 		}
 	}
 }
 
-// describePartitions returns the result of each partition in order, without sending a state.
+// sendState doubles the timeout of a closed state after each failure, so that slow partitions close too.
+func (p *Partitions) sendState(
+	ctx context.Context, second routing.Position, sent *peerpb.BucketState,
+) ([]*peerpb.BucketStateResult, error) {
+	if !sent.IsClosed {
+		return p.exchangeWithLaterPartitions(ctx, second, sent, exchangeTimeout)
+	}
+	startTime := time.Now()
+	defer func() { p.closingDuration.Store(int64(time.Since(startTime))) }()
+	timeout := min(max(minClosingTimeout, 2*p.getClosingDuration()), exchangeTimeout)
+	return p.exchangeWithLaterPartitions(ctx, second, sent, timeout)
+}
+
+func (p *Partitions) getClosingDuration() time.Duration {
+	return time.Duration(p.closingDuration.Load())
+}
+
+// describePartitions returns the result of each partition in order, without sending a state. It commits nothing.
+// Only descriptions runs it.
 func (p *Partitions) describePartitions(ctx context.Context, key routing.Key) ([]*peerpb.BucketStateResult, error) {
 	first, err := p.ExchangeBucketState(ctx, key.Start(), nil)
 	if err != nil {
 		return nil, err
 	}
-	later, err := p.exchangeWithLaterPartitions(ctx, routing.Position{Key: key, ObjectKey: first.EndKey}, nil)
+	second := routing.Position{Key: key, ObjectKey: first.EndKey}
+	later, err := p.exchangeWithLaterPartitions(ctx, second, nil, exchangeTimeout)
 	isSamePartition := func(a, b *peerpb.BucketStateResult) bool { return a.EndKey == b.EndKey }
 	return slices.CompactFunc(slices.Insert(later, 0, first), isSamePartition), err
 }
 
 func (p *Partitions) finishPublication(ctx context.Context, key routing.Key, revision uint64) error {
+	if status, err := p.readStatus(key.Start()); err != nil || status == (index.PartitionStatus{}) {
+		return err
+	}
 	return p.execute(ctx, key.Start(), func(transaction kv.Transaction, e *entry, scope index.Scope) error {
 		return e.evaluator.FinishPublication(transaction, scope, revision)
 	})
@@ -196,22 +160,24 @@ func (p *Partitions) reopenBucket(key routing.Key, closedRevision uint64) error 
 
 // exchangeWithFirstPartition confirms a recovered partition, and opens a closed one that a publication has missed.
 func (p *Partitions) exchangeWithFirstPartition(start routing.Position) error {
-	own, err := p.ExchangeBucketState(p.term, start, nil)
+	own, err := p.exchangeState(p.term, start, nil, false)
 	if err != nil {
 		return err
 	}
-	first, err := p.exchangeWithOwner(p.term, start.Key.Start(), own.State)
+	first, err := p.exchangeWithOwner(p.term, start.Key.Start(), own.State, exchangeTimeout)
 	if err != nil {
 		return err
 	}
-	_, err = p.exchangeState(p.term, start, first.State)
+	_, err = p.exchangeState(p.term, start, first.State, first.State.IsClosed)
 	return err
 }
 
 // closeBucket performs the first phase of a DeleteBucket. It first asks each partition without closing it,
-// so that a deletion which must fail delays no write.
+// so that a deletion which must fail delays no write. Only closings runs it.
 func (p *Partitions) closeBucket(ctx context.Context, key routing.Key) (deletionRefusal string, _ error) {
-	partitions, err := p.describePartitions(ctx, key)
+	defer p.requestMaintenance(key.Start())
+	startTime := time.Now()
+	partitions, err := p.descriptions.waitForRound(ctx, key)
 	for _, partition := range partitions {
 		if partition.DeletionRefusal != "" {
 			return partition.DeletionRefusal, nil
@@ -220,51 +186,13 @@ func (p *Partitions) closeBucket(ctx context.Context, key routing.Key) (deletion
 	if err != nil {
 		return "", err
 	}
+	p.closingDuration.Store(int64(max(p.getClosingDuration(), time.Since(startTime))))
 	err = p.execute(ctx, key.Start(), func(transaction kv.Transaction, e *entry, scope index.Scope) error {
 		return e.evaluator.CloseBucket(transaction, scope)
 	})
 	if err != nil {
 		return "", err
 	}
-	return p.publishState(ctx, key)
-}
-
-// continueCall runs step for a mutation of a whole bucket. The node's admission control bounds the number of those.
-func (p *Partitions) continueCall(call *Call, step func()) {
-	call.Completer.SuspendCall()
-	start := call.Key.Start()
-	go func() {
-		defer p.cell.replica.Load().ContainPanic()
-		step()
-		p.requestMaintenance(start)
-	}()
-}
-
-// submitAfterClosing submits a DeleteBucket again, with the refusal of any partition.
-func (p *Partitions) submitAfterClosing(call *Call) {
-	p.continueCall(call, func() {
-		closeBucket := func() (string, error) { return p.closeBucket(p.term, call.Key) }
-		refusal, err := p.closings.joinRound(call.Key, closeBucket)
-		if refusal == "" && err != nil {
-			call.fail(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "check all partitions of the bucket: %v", err))
-			return
-		}
-		if refusal != "" {
-			call.deletionRefusal = cellindexv1.NewError(cellindexv1.Error_BUCKET_NOT_EMPTY, refusal)
-		}
-		p.cell.Submit(call)
-	})
-}
-
-// completeAfterPublication withholds the result of call until every partition has the state that it has left.
-func (p *Partitions) completeAfterPublication(call *Call) {
-	p.continueCall(call, func() {
-		publishState := func() (string, error) { return p.publishState(p.term, call.Key) }
-		if _, err := p.publications.joinRound(call.Key, publishState); err != nil {
-			call.fail(cellindexv1.Errorf(cellindexv1.Error_OUTCOME_UNKNOWN,
-				"the bucket's last change is durable, but has not reached all its partitions: %v", err))
-			return
-		}
-		call.complete()
-	})
+	published, err := p.publications.waitForRound(ctx, key)
+	return published.deletionRefusal, err
 }

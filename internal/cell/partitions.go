@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -27,19 +31,49 @@ type Partitions struct {
 	getOwnership    func() (_ *ownership.State, changed <-chan struct{})
 	newWriteScope   func(routing.Key, *ownership.Record) index.Scope
 	getReleasedTime func() time.Duration
-	baselines       *restoreBaselines
+	newReadScope    func(routing.Key, *ownership.Record) index.Scope
+	// confirmLeadership succeeds if no other leader had acknowledged a write before the call.
+	confirmLeadership func(context.Context) error
+	baselines         *restoreBaselines
 
 	// transferSlot is full while a split is prepared or garbage is transferred, which would abandon a preparation.
 	transferSlot chan struct{}
 
-	// These are the rounds of calls. Those of the maintenance, an import and a restore are already serial.
-	publications, closings sharedRounds
+	publications *sharedRounds[publication]
+	descriptions *sharedRounds[[]*peerpb.BucketStateResult]
+	closings     *sharedRounds[string]
+	// closingDuration is the time.Duration that the partitions of the last closed bucket have taken to answer.
+	closingDuration atomic.Int64
+	// adoptionSizes has the capacity maxAdoptionSize.
+	adoptionSizes, uploadScanSlots *semaphore.Weighted
 
 	mutex sync.Mutex
 	// isRequested has the partitions with a running maintenance, and is true if it must read their status again.
 	isRequested map[routing.Position]bool
 	// maintenances is nil outside of run.
 	maintenances *sync.WaitGroup
+}
+
+func newPartitions(l *Leader) *Partitions {
+	p := &Partitions{
+		cell: l.cell, term: l.term, proposeEntry: l.proposeEntry, getOwnership: l.Ownership,
+		newWriteScope: l.newWriteScope, getReleasedTime: l.GetReleasedTime,
+		newReadScope: func(key routing.Key, record *ownership.Record) index.Scope {
+			return l.newScope(key, record, l.readClock())
+		},
+		confirmLeadership: func(ctx context.Context) error {
+			_, err := l.Confirm(ctx)
+			return err
+		},
+		transferSlot: make(chan struct{}, 1), isRequested: map[routing.Position]bool{},
+		baselines:       newRestoreBaselines(l.term, l.cell),
+		adoptionSizes:   semaphore.NewWeighted(maxAdoptionSize),
+		uploadScanSlots: semaphore.NewWeighted(maxScanWorkerCount),
+	}
+	p.publications = newSharedRounds(l.term, l.cell, p.publishState)
+	p.descriptions = newSharedRounds(l.term, l.cell, p.describePartitions)
+	p.closings = newSharedRounds(l.term, l.cell, p.closeBucket)
+	return p
 }
 
 // rewriteCostFactor is the cost of evaluating, replicating and applying a byte, relative to that of copying it.

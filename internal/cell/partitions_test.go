@@ -297,9 +297,10 @@ func TestChangeOfConfigurationIsAcknowledgedOnceEveryPartitionHasIt(t *testing.T
 	runInSplitRegion(t, func(t *testing.T, r *splitRegion) {
 		r.failExchanges(func(target routing.Position, _ *peerpb.BucketState) bool { return target.ObjectKey == "t" })
 		change := r.lower.newKeyedCall(newVersioningChange())
-		r.lower.requireFailure(change, cellindexv1.Error_OUTCOME_UNKNOWN)
-		r.lower.requireFailure(change, cellindexv1.Error_OUTCOME_UNKNOWN)
-		r.requireFailure(newVersioningChange(), cellindexv1.Error_OUTCOME_UNKNOWN)
+		for _, call := range []cell.Call{change, change, r.lower.newKeyedCall(newVersioningChange())} {
+			call.ExpiryTime = time.Now().Add(5 * time.Second)
+			r.lower.requireFailure(call, cellindexv1.Error_OUTCOME_UNKNOWN)
+		}
 		mergeErr := r.upper.leader.Load().Partitions.Merge(t.Context(), toPosition("t"))
 		require.ErrorIs(t, mergeErr, cellindexv1.Error_UNAVAILABLE)
 		r.requireWritable()

@@ -40,6 +40,8 @@ func (l *Leader) serveReads(term *replica.TermState, reads []*Call, mode readMod
 			l.getReplica().Propose((*timeRefresh)(call))
 		case call.result.Error == errNoChanges:
 			l.waitForChange(call)
+		case call.result.Error == index.ErrUnpublished:
+			l.Partitions.repeatAfterPublication(call)
 		case call.garbagePage != nil:
 			l.getReplica().Propose(garbageDelivery{call, l})
 		default:
@@ -101,7 +103,7 @@ func (l *Leader) evaluateReads(
 			continue
 		}
 		scope := l.newScope(call.Key, record, now)
-		call.result = l.newResult(record, now)
+		scope.PublishedState, call.result = call.publishedState, l.newResult(record, now)
 		// An answer that says that a deadline has passed must be final, and the next leader
 		// restarts from the logged time.
 		switch index.GetTimeSource(call.Request) {
@@ -161,17 +163,17 @@ func (l *Leader) answerRead(
 	case request.GetReadChanges() != nil:
 		return l.readChanges(view, call, mode)
 	default:
-		return l.cell.readInMode(view, scope, request, mode)
+		return l.cell.readInMode(view, scope, call, mode)
 	}
 }
 
 func (c *Cell) readInMode(
-	view *storage.View, scope index.Scope, request *cellindexv1.Request, mode readMode,
+	view *storage.View, scope index.Scope, call *Call, mode readMode,
 ) (*cellindexv1.Response, error) {
 	if mode == foregroundRead {
-		return c.readInForeground(view, view, scope, request)
+		return c.readInForeground(view, view, scope, call.Request)
 	}
-	return c.reader.Read(view, scope, request)
+	return c.reader.Read(&kv.InterruptibleReader{Reader: view, Check: call.checkScanExpiry}, scope, call.Request)
 }
 
 // readInForeground returns errNeedsLongScan if request reaches foregroundScanLimit. reader reads from view.

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"sync"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/fairqueue"
@@ -21,6 +22,9 @@ const (
 
 var errScanQueueFull = cellindexv1.NewError(cellindexv1.Error_OVERLOADED,
 	"the call needs a long scan, and too many such calls are queued in the cell")
+
+var errScanExpired = cellindexv1.NewError(cellindexv1.Error_OVERLOADED,
+	"the call needs a long scan, and its timeout has ended first")
 
 // scanQueue runs the long scans of a replica on goroutines that no other call waits
 // for. Accounts take turns, with one scan each at a time. It is safe for concurrent use.
@@ -48,6 +52,13 @@ func (q *scanQueue) tryEnqueue(account string, scan func()) bool {
 	return true
 }
 
+func (q *scanQueue) hasWaitingScan(account string) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	_, queuedCount := q.waiting.Peek(account)
+	return queuedCount > 0
+}
+
 func (q *scanQueue) runScans() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -61,11 +72,36 @@ func (q *scanQueue) runScans() {
 	q.workerCount--
 }
 
+// getScanFlow returns the account of request. Each method that spans accounts takes turns of its own.
+func getScanFlow(request *cellindexv1.Request) string {
+	if account := request.Account(); account != "" {
+		return account
+	}
+	return "\x00" + request.Method()
+}
+
+func (call *Call) hasExpired() bool {
+	return !call.ExpiryTime.IsZero() && time.Until(call.ExpiryTime) < 0
+}
+
+func (call *Call) checkScanExpiry() error {
+	if call.hasExpired() {
+		return errScanExpired
+	}
+	return nil
+}
+
 // continueInBackground queues scan, which may use the store and must complete call.
-// It fails call instead if the queue is full or the replica stops.
+// It fails call instead if the queue is full, the call's timeout ends first, or the replica stops.
 func (c *Cell) continueInBackground(call *Call, scan func()) {
+	flow := getScanFlow(call.Request)
 	call.Completer.SuspendCall()
-	isQueued := c.scans.tryEnqueue(call.Request.Account(), func() {
+	isQueued := c.scans.tryEnqueue(flow, func() {
+		// The last mutation of an account continues, so that its retry finds a result; see mutation.isExpired.
+		if call.hasExpired() && (call.lookahead == nil || c.scans.hasWaitingScan(flow)) {
+			call.fail(errScanExpired)
+			return
+		}
 		if !c.storeUsers.TryRLock() {
 			c.failAsFollower([]*Call{call})
 			return

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/control"
@@ -71,6 +72,16 @@ func (c dataCell) Serve(ctx context.Context, running *replica.Replica) {
 	defer c.node.cells.Delete(c.id)
 	defer c.node.backups.AddMember(c.id, running)()
 	c.Cell.Serve(ctx, running)
+}
+
+// findOtherLeader returns nil unless the node has a follower of the cell that knows its leader.
+func (n *Node) findOtherLeader(id routing.CellID) *peerpb.Member {
+	if found := n.cells.Load(id); found != nil {
+		if term := found.TermState(); term.Leader.GetReplicaId() != term.ReplicaID {
+			return term.Leader
+		}
+	}
+	return nil
 }
 
 func (n *Node) findCell(id routing.CellID) callserver.CellReplica {

@@ -46,6 +46,7 @@ func (n *Node) registerServices() error {
 		GetMap:          n.maps.Current,
 		Fences:          n.fences,
 		CollectEvidence: n.collectDisputeEvidence,
+		FindLeader:      n.findOtherLeader,
 		Pool:            movePool,
 		Caller:          peer.NewCaller(movePool),
 		MinTableSize:    cell.MinTableSize,

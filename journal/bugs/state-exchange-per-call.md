@@ -21,13 +21,8 @@ former short attempts look for another leader, and ask a move's destination.
 **Cost.** A call can wait for two rounds, so its `OUTCOME_UNKNOWN` can take 10 s instead of 5 while a partition is down. A round
 still outlasts the deadlines of its calls.
 
-**Still open,** each with an expected failure. No fix was attempted for the first two:
-
-- `split-settings-unavailable`: followers do not forward an exchange, so it needs the link between two leaders. A read does
-  not wait for the revision that it has seen, so overlapping changes starve it. An exchange above 5 s still fails.
-- `split-deletion-scans-uploads`: one round still scans a later partition's uploads within the ordered evaluation.
-- `closed-partition-needs-first-cell`: a closed partition cannot tell whether the unreachable first one has acknowledged the
-  deletion. Accepting a write is wrong if it has, and `NO_SUCH_BUCKET` is wrong if it has not. That is the blocking of two-phase
-  commit, whose decision is stored in the first partition's cell alone.
+That left the bugs of [split-settings-unavailable](split-settings-unavailable.md) and
+[split-deletion-scans-uploads](split-deletion-scans-uploads.md), whose fixes have replaced the timeouts and the waits of this one,
+and [closed-partition-needs-first-cell](closed-partition-needs-first-cell.md).
 
 **Tests:** `TestConcurrentCallsOnASplitBucketShareTheirExchanges`, and `state_exchange_test.go` in the simulation.

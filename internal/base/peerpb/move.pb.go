@@ -1498,7 +1498,9 @@ type ExchangeBucketStateRequest struct {
 	ObjectKey string       `protobuf:"bytes,3,opt,name=object_key,json=objectKey,proto3" json:"object_key,omitempty"`
 	State     *BucketState `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// The proof of the redirect that has led to this cell.
-	HandoffProof  []byte `protobuf:"bytes,5,opt,name=handoff_proof,json=handoffProof,proto3" json:"handoff_proof,omitempty"`
+	HandoffProof []byte `protobuf:"bytes,5,opt,name=handoff_proof,json=handoffProof,proto3" json:"handoff_proof,omitempty"`
+	// A follower passes the request to its leader, unless another follower has sent it.
+	IsForwarded   bool `protobuf:"varint,6,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1566,6 +1568,13 @@ func (x *ExchangeBucketStateRequest) GetHandoffProof() []byte {
 		return x.HandoffProof
 	}
 	return nil
+}
+
+func (x *ExchangeBucketStateRequest) GetIsForwarded() bool {
+	if x != nil {
+		return x.IsForwarded
+	}
+	return false
 }
 
 var File_internal_base_peerpb_move_proto protoreflect.FileDescriptor
@@ -1675,7 +1684,7 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\x1aStopBoundaryChangeResponse\"U\n" +
 	"\x16ChangeBoundaryResponse\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\x12!\n" +
-	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\"\xcb\x01\n" +
+	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\"\xee\x01\n" +
 	"\x1aExchangeBucketStateRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
 	"\vrouting_key\x18\x02 \x01(\fR\n" +
@@ -1683,7 +1692,8 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\n" +
 	"object_key\x18\x03 \x01(\tR\tobjectKey\x124\n" +
 	"\x05state\x18\x04 \x01(\v2\x1e.cellindex.peer.v1.BucketStateR\x05state\x12#\n" +
-	"\rhandoff_proof\x18\x05 \x01(\fR\fhandoffProof2\x89\n" +
+	"\rhandoff_proof\x18\x05 \x01(\fR\fhandoffProof\x12!\n" +
+	"\fis_forwarded\x18\x06 \x01(\bR\visForwarded2\x89\n" +
 	"\n" +
 	"\x0fTransferService\x12C\n" +
 	"\vMeasureSpan\x12\x17.cellindex.peer.v1.Move\x1a\x1b.cellindex.peer.v1.SpanSize\x12[\n" +

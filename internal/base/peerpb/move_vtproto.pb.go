@@ -595,6 +595,7 @@ func (m *ExchangeBucketStateRequest) CloneVT() *ExchangeBucketStateRequest {
 	r.Cell = m.Cell
 	r.ObjectKey = m.ObjectKey
 	r.State = m.State.CloneVT()
+	r.IsForwarded = m.IsForwarded
 	if rhs := m.RoutingKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1387,6 +1388,9 @@ func (this *ExchangeBucketStateRequest) EqualVT(that *ExchangeBucketStateRequest
 		return false
 	}
 	if string(this.HandoffProof) != string(that.HandoffProof) {
+		return false
+	}
+	if this.IsForwarded != that.IsForwarded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2809,6 +2813,16 @@ func (m *ExchangeBucketStateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsForwarded {
+		i--
+		if m.IsForwarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.HandoffProof) > 0 {
 		i -= len(m.HandoffProof)
 		copy(dAtA[i:], m.HandoffProof)
@@ -3406,6 +3420,9 @@ func (m *ExchangeBucketStateRequest) SizeVT() (n int) {
 	l = len(m.HandoffProof)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsForwarded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6536,6 +6553,26 @@ func (m *ExchangeBucketStateRequest) UnmarshalVT(dAtA []byte) error {
 				m.HandoffProof = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForwarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForwarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

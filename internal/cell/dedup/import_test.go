@@ -105,3 +105,38 @@ func TestResultsOfManyPartitionsSurviveEqualTags(t *testing.T) {
 		require.Equal(t, partitionCount, pageCount)
 	}
 }
+
+// getCountingReader counts the calls of Get.
+type getCountingReader struct {
+	kv.Reader
+	getCount int
+}
+
+func (r *getCountingReader) Get(key []byte) ([]byte, bool, error) {
+	r.getCount++
+	return r.Reader.Get(key)
+}
+
+func TestLookupReadsAPageOnceForAllPartitionsInIt(t *testing.T) {
+	const pageCount, partitionsPerPage = 3, 100
+	identify := func(partitionIndex int) Identity {
+		request := &cellindexv1.DeleteObjectsRequest{RequestId: "id", PartitionKey: fmt.Sprintf("%04d", partitionIndex)}
+		return Identify(routing.Key{}, request.Envelope())
+	}
+	cell := newTestCell(t)
+	for page := range pageCount {
+		cell.BeginEntry(uint64(page+1), 0)
+		for i := page * partitionsPerPage; i < (page+1)*partitionsPerPage; i++ {
+			covered := &cellindexv1.KeyRange{Start: fmt.Sprintf("%04d", i), End: fmt.Sprintf("%04d", i+1)}
+			result := Result{Response: (&cellindexv1.DeleteObjectsResponse{Covered: covered}).Envelope()}
+			require.NoError(t, cell.Add(identify(i), result, Retention{ExpiryTime: time.Minute}))
+		}
+		cell.Flush(cell.store)
+	}
+	cell.BeginEntry(pageCount+1, 0)
+	reader := &getCountingReader{Reader: cell.store}
+	match, err := cell.Find(reader, identify(150), 0)
+	require.NoError(t, err)
+	require.True(t, match.IsFound)
+	require.Equal(t, pageCount, reader.getCount)
+}

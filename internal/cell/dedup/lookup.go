@@ -71,7 +71,11 @@ func (r *Results) findIdentity(reader kv.Reader, identity Identity, timeOffset t
 	match.Identity = identity
 	var latest outcome
 	var decodeErr error
+	var scanned pageSet
 	for id := range r.table.findPages(identity.requestHash) {
+		if !scanned.addPage(id) {
+			continue // The parts of a DeleteObjects share a request hash, and often a page.
+		}
 		err := r.scanRequest(reader, id, identity, func(candidate item) {
 			stored := candidate.decodeOutcome()
 			expiryTime := stored.getExpiryTime(id.slot, timeOffset)
@@ -99,6 +103,28 @@ func (r *Results) findIdentity(reader kv.Reader, identity Identity, timeOffset t
 		match.Result, err = latest.decodeResult()
 	}
 	return match, err
+}
+
+// pageSet allocates only for a second page. The zero value is empty.
+type pageSet struct {
+	first  pageID
+	isUsed bool
+	others map[pageID]bool
+}
+
+// addPage returns false if s has id already.
+func (s *pageSet) addPage(id pageID) bool {
+	switch {
+	case !s.isUsed:
+		s.first, s.isUsed = id, true
+	case id == s.first || s.others[id]:
+		return false
+	case s.others == nil:
+		s.others = map[pageID]bool{id: true}
+	default:
+		s.others[id] = true
+	}
+	return true
 }
 
 // excludeKeys narrows UnappliedKeys by a range that does not contain the partition key.

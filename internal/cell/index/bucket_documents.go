@@ -68,12 +68,9 @@ func searchDocuments(sorted []*cellindexv1.BucketDocument, name string) (index i
 }
 
 func answerGetBucketConfiguration(
-	b bucketReader, scope Scope, request *cellindexv1.GetBucketConfigurationRequest,
+	b bucketReader, _ Scope, request *cellindexv1.GetBucketConfigurationRequest,
 ) (*cellindexv1.Response, error) {
 	stored, err := b.readConfiguration()
-	if err == nil && request.Key == "" {
-		err = b.checkIsPublished(scope.HistoryID)
-	}
 	if err != nil {
 		return nil, err
 	}

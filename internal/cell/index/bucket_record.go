@@ -242,6 +242,8 @@ type bucketReader struct {
 	start string
 	// keyBuffer is empty. Its capacity holds the storage key of one read or write.
 	keyBuffer []byte
+	// publishedConfiguration, unless it is nil, takes the place of the stored one.
+	publishedConfiguration *cellindexv1.BucketConfiguration
 }
 
 // loadRecord reads the record of the partition at start, which is zero if none is stored.

@@ -70,13 +70,25 @@ func (r *bucketRecord) newClosedError() error {
 	return newUnavailable("a DeleteBucket is checking the partitions of bucket %q", r.name)
 }
 
-// checkIsPublished refuses a read of settings that another partition may not enforce. A caller would take them as
-// proof that a change with an unknown outcome is in effect.
-func (b *bucketReader) checkIsPublished(historyID uint64) error {
-	if !b.hasUnpublishedSettings() && !b.isUnconfirmed(historyID) {
+// ErrUnpublished is the result of a read that needs a Scope.PublishedState.
+var ErrUnpublished = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE,
+	"the settings of the bucket have not yet reached all its partitions")
+
+// selectPublishedSettings keeps a read from seeing settings that another partition may not enforce. A caller would
+// take them as proof that a change with an unknown outcome is in effect.
+func (b *bucketReader) selectPublishedSettings(scope *Scope) error {
+	if !b.hasUnpublishedSettings() && !b.isUnconfirmed(scope.HistoryID) {
 		return nil
 	}
-	return newUnavailable("the settings of bucket %q have not yet reached all its partitions", b.name)
+	published := scope.PublishedState
+	if published == nil || b.isUnconfirmed(scope.HistoryID) ||
+		!published.Exists || published.Generation != b.generation {
+		return ErrUnpublished
+	}
+	b.publishedConfiguration, b.demotionCount = published.Configuration, published.DemotionCount
+	b.feed.isEnabled = published.Configuration.ChangeFeedEnabled
+	b.copySettings(published.Configuration)
+	return nil
 }
 
 // checkAcceptsRequest lets only a DeleteBucket pass a closed state.
@@ -129,36 +141,26 @@ func (e *Evaluator) ExchangeBucketState(
 	if err != nil {
 		return nil, err
 	}
+	var refusal error
+	if received.GetIsClosed() && sequence(received.Revision) > bucket.stateRevision {
+		if refusal = bucket.checkClosing(scope.Uploads); refusal != nil && !isRejection(refusal) {
+			return nil, refusal
+		}
+	}
 	if received != nil && bucket.hasBeenSplit {
 		previousGarbageSize := len(bucket.pendingGarbage)
+		// A deletion follows a closing, so it succeeds, and scans the uploads once.
+		bucket.lookahead = &Lookahead{uploads: &UploadCheck{rejection: refusal}}
 		if err := bucket.receiveState(received, &scope); err != nil {
 			return nil, err
 		}
 		e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
 	}
-	configuration, err := bucket.readConfiguration()
-	result := &peerpb.BucketStateResult{EndKey: bucket.end, State: &peerpb.BucketState{
-		Revision: uint64(bucket.stateRevision), Account: string(bucket.account), Name: string(bucket.name),
-		Exists: bucket.exists, Generation: bucket.generation, CreationTimeMs: bucket.creationTimeMs,
-		Configuration: configuration, IsClosed: bucket.isClosed, IsUnconfirmed: bucket.isUnconfirmed(scope.HistoryID),
-		LastSequence: uint64(bucket.lastSequence), IdentifierOffset: bucket.identifierOffset,
-		DemotionCount: bucket.demotionCount,
-	}}
-	err = cmp.Or(err, bucket.describeImport(result))
-	refusal := cmp.Or(bucket.checkNoVersions(), bucket.checkUploadCount())
-	if refusal == nil && received.GetIsClosed() && received.Revision > result.State.Revision {
-		_, refusal = bucket.checkDeletion() // It has prevented the adoption.
-	}
-	if isRejection(refusal) {
-		result.DeletionRefusal, refusal = cellindexv1.AsError(refusal).Message, nil
-	}
-	return result, cmp.Or(err, refusal, bucket.describeRestore(result.State))
+	return bucket.describePartition(scope.HistoryID, refusal)
 }
 
 func (b *bucketWriter) receiveState(received *peerpb.BucketState, scope *Scope) error {
 	historyID := scope.HistoryID
-	// A Lookahead for the uploads would have to cross cells, so their scan has no limit.
-	b.lookahead = &Lookahead{uploads: &uploadCheck{}}
 	if b.lacksState {
 		b.lastSequence = max(b.lastSequence, sequence(received.LastSequence))
 		b.identifierOffset, b.modified = max(b.identifierOffset, received.IdentifierOffset), true
@@ -193,17 +195,24 @@ func (b *bucketWriter) confirmState(historyID uint64) {
 	b.confirmedHistoryID, b.lacksState, b.modified = historyID, false, true
 }
 
+func (r *bucketRecord) endsGeneration(received *peerpb.BucketState) bool {
+	return r.exists && (!received.Exists || received.Generation != r.generation)
+}
+
 // adoptState never deletes a version. Only a recovery can leave one in a bucket that has been deleted since.
 // The partition then keeps its own state under a higher revision, which the others adopt.
 func (b *bucketWriter) adoptState(received *peerpb.BucketState) error {
 	if err := b.endOwnImport(received); err != nil {
 		return err
 	}
-	endsGeneration := b.exists && (!received.Exists || received.Generation != b.generation)
+	endsGeneration := b.endsGeneration(received)
 	var deletion *bucketDeletion
 	var refusal error
 	if endsGeneration || received.IsClosed {
-		if deletion, refusal = b.checkDeletion(); refusal != nil && !isRejection(refusal) {
+		if refusal = cmp.Or(b.checkDeletionCounts(), b.lookahead.uploads.rejection); endsGeneration {
+			deletion, refusal = b.checkDeletion()
+		}
+		if refusal != nil && !isRejection(refusal) {
 			return refusal
 		}
 		refusal = cmp.Or(refusal, b.checkNoUploads(received))

@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/md5"
 	"errors"
 	"fmt"
@@ -21,11 +20,16 @@ func (b *bucketWriter) completeMultipartUpload(
 	if err != nil {
 		return nil, err
 	}
-	if err := b.checkSparseCompletion(&upload, request); err != nil {
-		return nil, err
-	}
 	parts := b.openParts(request.Key, upload.sequence)
-	assembled, err := assembleParts(parts.scanParts, request.Parts)
+	var movedParts []partRecord
+	scanParts := parts.scanParts
+	if isSparseCompletion(&upload, request) {
+		if movedParts, err = parts.findListedParts(request.Parts); err != nil {
+			return nil, err
+		}
+		scanParts = newPartScanner(movedParts)
+	}
+	assembled, err := assembleParts(scanParts, request.Parts)
 	if err != nil {
 		return nil, err
 	}
@@ -46,12 +50,29 @@ func (b *bucketWriter) completeMultipartUpload(
 	if next.attributes, err = replaceChecksum(upload.attributes, request.Checksum); err != nil {
 		return nil, err
 	}
+	if movedParts != nil {
+		next.upload = b.allocateSequence()
+	}
 	if err := b.addVersion(causeCompletion, request.Key, &latest, &next); err != nil {
 		return nil, err
 	}
 	b.closeUpload(request.Key, &upload)
-	if err := parts.writeManifest(b.writer, assembled.manifest); err != nil {
+	versionParts := b.openParts(request.Key, next.upload)
+	for i := range movedParts {
+		part := &movedParts[i]
+		parts.encodeKeys(part.number).deleteRow(b.writer)
+		b.setRow(versionParts.encodeKeys(part.number), part.encode(b.valueBuffer))
+	}
+	if err := versionParts.writeManifest(b.writer, assembled.manifest); err != nil {
 		return nil, err
+	}
+	if movedParts != nil {
+		omitted := garbageItem{
+			key: []byte(request.Key), generation: b.getReleaseGeneration(), records: upload.parts,
+			upload: upload.sequence,
+		}
+		omitted.records.subtract(totals{next.partCount, assembled.size})
+		b.discardParts(omitted)
 	}
 	for _, part := range assembled.unlisted {
 		parts.encodeKeys(part.number).deleteRow(b.writer)
@@ -79,28 +100,37 @@ type assembly struct {
 	unlisted []partRecord
 }
 
-// maxScannedPartRatio is the number of stored parts that a rejected completion may scan per listed part.
-const maxScannedPartRatio = 16
+// minSparsePartCount is the number of omitted parts up to which a completion releases each by itself.
+const minSparsePartCount = 16
 
-// checkSparseCompletion returns the rejection of a request that omits most parts of upload, without scanning those.
-func (b *bucketReader) checkSparseCompletion(
-	upload *uploadRecord, request *cellindexv1.CompleteMultipartUploadRequest,
-) error {
-	listed := request.Parts
-	if upload.parts.count <= maxScannedPartRatio*int64(len(listed)) {
-		return nil
+// isSparseCompletion reports whether request omits most parts of upload. It then moves the listed ones to a new
+// sequence, and leaves the others unread to one garbage item, so that its cost is that of its own size.
+func isSparseCompletion(upload *uploadRecord, request *cellindexv1.CompleteMultipartUploadRequest) bool {
+	listedCount := int64(len(request.Parts))
+	return upload.parts.count-listedCount > max(listedCount, minSparsePartCount)
+}
+
+// findListedParts stops at the first listed part that s lacks.
+func (s partSet) findListedParts(listed []*cellindexv1.CompletedPart) (parts []partRecord, _ error) {
+	for _, requested := range listed {
+		part, found, err := s.findPart(requested.PartNumber)
+		if err != nil || !found {
+			return parts, err
+		}
+		parts = append(parts, part)
 	}
-	_, err := assembleParts(func(_ int32, visit func(*partRecord) error) error {
-		for _, requested := range listed {
-			part, found, err := b.openParts(request.Key, upload.sequence).findPart(requested.PartNumber)
-			if err != nil || !found || errors.Is(visit(&part), kv.ErrStopScan) {
-				return err
+	return parts, nil
+}
+
+func newPartScanner(parts []partRecord) partScanner {
+	return func(_ int32, visit func(*partRecord) error) error {
+		for _, part := range parts {
+			if errors.Is(visit(&part), kv.ErrStopScan) {
+				break
 			}
 		}
 		return nil
-	}, listed)
-	latest, findErr := b.findLatest(request.Key)
-	return cmp.Or(findErr, err, latest.checkWriteConditions(request.Key, request.IfMatch, request.IfNoneMatch))
+	}
 }
 
 // partScanner has the signature of partSet.scanParts.

@@ -21,6 +21,9 @@ func (b *bucketReader) encodeConfigurationKey() []byte {
 // Invariant: the fields that copySettings sets agree with the result, so that a write of an object
 // reads one record and not two. writeConfiguration maintains it.
 func (b *bucketReader) readConfiguration() (*cellindexv1.BucketConfiguration, error) {
+	if b.publishedConfiguration != nil {
+		return b.publishedConfiguration.CloneVT(), nil
+	}
 	encoded, found, err := b.reader.Get(b.encodeConfigurationKey())
 	if !found {
 		return &cellindexv1.BucketConfiguration{Versioning: b.versioning}, err

@@ -17,6 +17,10 @@ func estimateLookupCost[M cellindexv1.RequestBody](M) int { return 1 }
 
 func estimateFullPageCost[M cellindexv1.RequestBody](M) int { return estimatePageCost(maxPageSize) }
 
+// estimateRewriteCost suits a mutation that can log a stored value of 512 KiB whatever its own size: a chunk of
+// garbage, or a bucket's configuration with its copy in the change feed.
+func estimateRewriteCost[M cellindexv1.RequestBody](M) int { return estimatePageCost(maxPageSize) }
+
 func estimateListingCost[M interface{ GetMaxKeys() int32 }](request M) int {
 	return estimatePageCost(cmp.Or(request.GetMaxKeys(), maxPageSize))
 }

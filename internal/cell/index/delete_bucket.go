@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -16,12 +17,13 @@ type bucketDeletion struct {
 }
 
 func (b *bucketWriter) deleteBucket() (*cellindexv1.Response, error) {
+	if b.isPartial() && (!b.isClosed || b.isUnpublished) {
+		// The closing scans the uploads once for all calls.
+		return nil, cmp.Or(b.checkDeletionCounts(), ErrNeedsClosing)
+	}
 	deletion, err := b.checkDeletion()
 	if err != nil {
 		return nil, err
-	}
-	if b.isPartial() && (!b.isClosed || b.isUnpublished) {
-		return nil, ErrNeedsClosing
 	}
 	return (&cellindexv1.DeleteBucketResponse{}).Envelope(), deletion.apply()
 }

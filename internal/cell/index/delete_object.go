@@ -60,11 +60,20 @@ func selectDeletions(request *cellindexv1.Request, scope *Scope) (*cellindexv1.R
 	if covered == nil {
 		return request, nil
 	}
-	subset := request.GetDeleteObjects().CloneVT()
-	subset.Objects = slices.DeleteFunc(subset.Objects, func(object *cellindexv1.ObjectIdentifier) bool {
-		return !covered.Contains(object.Key)
-	})
-	subset.Quiet = false // describeCoverage needs the position of each result.
+	// The entries are shared, since a request can have one for each of 1,000 partitions. Quiet stays false, because
+	// describeCoverage needs the position of each result.
+	whole, subset := request.GetDeleteObjects(), &cellindexv1.DeleteObjectsRequest{}
+	copied := subset.ProtoReflect()
+	for field, value := range whole.ProtoReflect().Range {
+		if name := field.Name(); name != "objects" && name != "quiet" {
+			copied.Set(field, value)
+		}
+	}
+	for _, object := range whole.Objects {
+		if covered.Contains(object.Key) {
+			subset.Objects = append(subset.Objects, object)
+		}
+	}
 	return subset.Envelope(), covered
 }
 

@@ -36,7 +36,7 @@ func answerGetBucketStandby(
 	r *Reader, view kv.Reader, scope Scope, request *cellindexv1.GetBucketStandbyRequest,
 ) (*cellindexv1.Response, error) {
 	if request.DeletedBucketId == "" {
-		return fromBucket(describeStandby)(r, view, scope, request)
+		return fromSettings(describeStandby)(r, view, scope, request)
 	}
 	var b bucketReader
 	if err := b.load(view, scope.getPartition()); err != nil {

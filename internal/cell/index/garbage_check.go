@@ -1,7 +1,7 @@
 package index
 
 import (
-	"cmp"
+	"errors"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -16,6 +16,8 @@ type garbageCheck struct {
 	unchecked map[string]*keyGarbage
 	// hasReleases means that a scan has set lastRelease in the states of all keys.
 	hasReleases bool
+	// hasCheckedKey is false until the first markKey.
+	hasCheckedKey bool
 }
 
 // keyGarbage is the records of one object key in a page.
@@ -63,20 +65,65 @@ func (c *garbageCheck) addRelease(key, location []byte, record recordPosition) {
 	}
 }
 
-// markKey sets isObsolete in the records of key. It can be incomplete like markKeylessRecords.
+// isUnchecked requires that all earlier records of the page are checked.
+func (c *garbageCheck) isUnchecked(record *dueRecord) bool {
+	garbage := c.unchecked[record.key]
+	return garbage != nil && garbage.records[0] == record
+}
+
+// markKey sets isObsolete in the first unchecked record of key, and in all or some of the others. If isOverdue
+// interrupts it, it returns false. A page that starts with that record then continues the check.
 func (c *garbageCheck) markKey(key string, scope Scope, isOverdue func() bool) (isComplete bool, _ error) {
-	garbage := c.unchecked[key]
+	garbage, isFirst := c.unchecked[key], !c.hasCheckedKey
 	delete(c.unchecked, key)
-	if key == "" {
+	if c.hasCheckedKey = true; key == "" {
 		return c.bucket.markKeylessRecords(garbage.records, scope, isOverdue)
 	}
-	err := c.bucket.findReferences(key, garbage.states)
+	if search := scope.Offers.findHistorySearch(garbage.records[0]); search != nil {
+		markedCount, err := search.markRecords(&c.bucket, garbage.records, scope, isOverdue)
+		if garbage.records = garbage.records[markedCount:]; len(garbage.records) > 0 {
+			c.unchecked[key] = garbage
+		}
+		return markedCount > 0, err
+	}
+	err := c.scanKey(key, garbage, isOverdue)
+	if !errors.Is(err, errOverdue) {
+		return true, err
+	}
+	if !isFirst {
+		return false, nil
+	}
+	search, err := c.bucket.newHistorySearch(garbage.records[0])
+	if err == nil {
+		scope.Offers.addHistorySearch(search, scope.Revision)
+	}
+	return false, err
+}
+
+// scanKey checks all records of garbage in one view, or returns errOverdue.
+func (c *garbageCheck) scanKey(key string, garbage *keyGarbage, isOverdue func() bool) error {
+	bucket := c.bucket
+	bucket.reader = newOverdueReader(bucket.reader, isOverdue)
+	if err := bucket.findReferences(key, garbage.states); err != nil {
+		return err
+	}
 	if !c.hasReleases {
-		err = cmp.Or(err, c.bucket.findReleases(key, garbage.states))
+		if err := bucket.findReleases(key, garbage.states); err != nil {
+			return err
+		}
 	}
 	for _, record := range garbage.records {
 		record.isObsolete = record.isObsolete ||
 			garbage.states[string(record.message.Location)].supersedes(record.id.position())
 	}
-	return true, err
+	return nil
+}
+
+func newOverdueReader(view kv.Reader, isOverdue func() bool) kv.Reader {
+	return &kv.InterruptibleReader{Reader: view, Check: func() error {
+		if isOverdue() {
+			return errOverdue
+		}
+		return nil
+	}}
 }

@@ -111,7 +111,7 @@ func (f *garbageFetch) markObsoleteRecords(scope Scope, isOverdue func() bool) e
 	var check garbageCheck
 	for i, record := range f.records {
 		beginsBucket := i == 0 || record.id.routingKey != check.bucket.routingKey
-		if !beginsBucket && check.unchecked[record.key] == nil {
+		if !beginsBucket && !check.isUnchecked(record) {
 			continue
 		}
 		if i > 0 && isOverdue() {

@@ -27,7 +27,7 @@ const (
 type keylessSearch struct {
 	// locations holds those of the keyless records in covered. Both fields are constant.
 	covered   deliveredRange
-	locations map[locationHash]*keylessLocation
+	locations searchedLocations
 
 	mutex sync.Mutex
 	// revision is that of the latest view.
@@ -37,7 +37,9 @@ type keylessSearch struct {
 	nextChunk sequence
 }
 
-type keylessLocation struct {
+type searchedLocations map[locationHash]*searchedLocation
+
+type searchedLocation struct {
 	locationState
 	isOffered atomic.Bool
 }
@@ -76,13 +78,13 @@ func (b *bucketReader) markKeylessRecords(
 
 // newKeylessSearch covers at least the chunks from firstChunk to minLastChunk.
 func (b *bucketReader) newKeylessSearch(firstChunk, minLastChunk sequence) (*keylessSearch, error) {
-	search := &keylessSearch{locations: map[locationHash]*keylessLocation{}, nextChunk: firstChunk}
+	search := &keylessSearch{locations: searchedLocations{}, nextChunk: firstChunk}
 	hasReachedKeys := false
 	addRecord := func(key, location []byte, record recordPosition) {
 		hasReachedKeys = len(key) > 0
 		if !hasReachedKeys {
 			search.covered.extendTo(record)
-			search.locations[hashLocation(b.routingKey, location)] = new(keylessLocation)
+			search.locations[hashLocation(b.routingKey, location)] = new(searchedLocation)
 		}
 	}
 	return search, b.scanGarbage(firstChunk, endOfChunks, addRecord, func(chunk sequence) error {
@@ -93,8 +95,8 @@ func (b *bucketReader) newKeylessSearch(firstChunk, minLastChunk sequence) (*key
 	})
 }
 
-func (s *keylessSearch) addOffer(hash locationHash) {
-	if location := s.locations[hash]; location != nil {
+func (s searchedLocations) addOffer(hash locationHash) {
+	if location := s[hash]; location != nil {
 		location.isOffered.Store(true)
 	}
 }

@@ -37,7 +37,7 @@ type Lookahead struct {
 	histories    historyListing
 	offeredState *locationState
 	expectedPart *partSearch
-	uploads      *uploadCheck
+	uploads      *UploadCheck
 	// versionStates has the locations of a PutVersion.
 	versionStates locationStates
 }
@@ -107,7 +107,7 @@ func (a *Lookahead) Read(view kv.Reader, revision Revision) error {
 	case a.request.GetDeleteBucket() != nil:
 		a.uploads, err = bucket.checkAbortedUploads()
 	case a.request.GetPutVersion() != nil:
-		a.versionStates, err = bucket.searchVersionLocations(a.request.GetPutVersion().Version)
+		a.versionStates, err = bucket.searchVersionLocations(a.request.GetPutVersion())
 	case mayPromote(a.request):
 		a.histories, err = bucket.scanHistories(a.request, isWithinMargin)
 	}

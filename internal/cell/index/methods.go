@@ -12,10 +12,11 @@ func init() {
 	defineRead(checkListObjects, estimateListingCost, CurrentTime, fromView(answerListObjects))
 	defineRead(checkListObjectVersions, estimateListingCost, CurrentTime, fromBucket(answerListObjectVersions))
 	defineRead(checkGetObjectTagging, estimateLookupCost, CurrentTime, fromBucket(answerGetObjectTagging))
-	defineRead(checkNamesOnly, estimateLookupCost, LoggedTime, fromBucket(answerGetBucket))
+	defineRead(checkNamesOnly, estimateLookupCost, LoggedTime, fromSettings(answerGetBucket))
 	defineRead(checkNamesOnly, estimateLookupCost, CurrentTime, fromBucket(answerGetBucketUsage))
-	defineRead(checkNamesOnly, estimateLookupCost, CurrentTime, fromBucket(answerGetObjectLockConfiguration))
-	defineRead(checkGetBucketConfiguration, estimateFullPageCost, CurrentTime, fromBucket(answerGetBucketConfiguration))
+	defineRead(checkNamesOnly, estimateLookupCost, CurrentTime, fromSettings(answerGetObjectLockConfiguration))
+	defineRead(checkGetBucketConfiguration, estimateFullPageCost, CurrentTime,
+		fromSettings(answerGetBucketConfiguration))
 	defineRead(checkScanBuckets, estimateFullPageCost, CurrentTime, fromView(answerScanBuckets))
 	defineRead(checkReadChanges, estimateFullPageCost, CurrentTime, fromView(answerReadChanges))
 	defineRead(checkListBuckets, estimateFullPageCost, CurrentTime, fromView(listBuckets))
@@ -39,7 +40,7 @@ func init() {
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).createBucket)
 	defineMutation(checkNamesOnly, estimateLookupCost, admittedOnFullDisk, changesBucketList,
 		findNoOffer, prefetchBucketOnly, evaluateDeleteBucket)
-	defineMutation(checkNamesOnly, estimateLookupCost, admittedOnFullDisk, changesBucketList,
+	defineMutation(checkNamesOnly, estimateRewriteCost, admittedOnFullDisk, changesBucketList,
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketVersioning)
 	defineMutation(checkCreateMultipartUpload, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).createMultipartUpload)
@@ -49,25 +50,25 @@ func init() {
 		findNoOffer, prefetchCompleteMultipartUpload, (*bucketWriter).completeMultipartUpload)
 	defineMutation(checkAbortMultipartUpload, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchAbortMultipartUpload, (*bucketWriter).abortMultipartUpload)
-	defineMutation(checkPutObjectLockConfiguration, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+	defineMutation(checkPutObjectLockConfiguration, estimateRewriteCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).putObjectLockConfiguration)
 	defineMutation(checkPutObjectRetention, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchAddressedVersion, (*bucketWriter).putObjectRetention)
 	defineMutation(checkPutObjectLegalHold, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchAddressedVersion, (*bucketWriter).putObjectLegalHold)
-	defineMutation(checkPutBucketConfiguration, estimateFullPageCost, admittedOnFullDisk, keepsBucketList,
+	defineMutation(checkPutBucketConfiguration, estimateRewriteCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketConfiguration)
 	defineMutation(checkPutFrontEndAttributes, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchAddressedVersion, (*bucketWriter).putFrontEndAttributes)
 	defineMutation(checkPutVersion, estimatePutVersionCost, refusedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchPutVersion, (*bucketWriter).putVersion) // It offers its locations itself.
-	defineMutation(checkPutBucketStandby, estimateFullPageCost, admittedOnFullDisk, changesBucketList,
+	defineMutation(checkPutBucketStandby, estimateRewriteCost, admittedOnFullDisk, changesBucketList,
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketStandby)
-	defineMutation(checkNamesOnly, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+	defineMutation(checkNamesOnly, estimateRewriteCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketChangeFeed)
 	defineMutation(checkHoldGarbage, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).holdGarbage)
 
-	defineSpanMutation(checkAcknowledgeGarbage, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+	defineSpanMutation(checkAcknowledgeGarbage, estimateRewriteCost, admittedOnFullDisk, keepsBucketList,
 		prefetchChunks, (*Evaluator).acknowledgeGarbage)
 }

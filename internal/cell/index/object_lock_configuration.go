@@ -73,11 +73,8 @@ func (d *decoder) readRetentionRule() retentionRule {
 }
 
 func answerGetObjectLockConfiguration(
-	b bucketReader, scope Scope, _ *cellindexv1.GetObjectLockConfigurationRequest,
+	b bucketReader, _ Scope, _ *cellindexv1.GetObjectLockConfigurationRequest,
 ) (*cellindexv1.Response, error) {
-	if err := b.checkIsPublished(scope.HistoryID); err != nil {
-		return nil, err
-	}
 	response := &cellindexv1.GetObjectLockConfigurationResponse{Enabled: b.hasObjectLock}
 	if rule := b.defaultRetention; rule != (retentionRule{}) {
 		response.DefaultRetention = &cellindexv1.DefaultRetention{Mode: rule.mode, Days: rule.days, Years: rule.years}

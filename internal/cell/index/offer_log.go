@@ -26,7 +26,10 @@ type OfferLog struct {
 	recent      []recentOffer
 	minRevision Revision
 	// searches outlast recent, so they are told of each offer.
-	searches map[routing.Key]*keylessSearch
+	searches        map[routing.Key]*keylessSearch
+	historySearches []*historySearch
+	// lastRevision is that of the latest write which a new search would have been told of.
+	lastRevision Revision
 	// watches do the same for the pages that await their delivery, oldest first.
 	watches []*offerWatch
 }
@@ -61,6 +64,7 @@ func (l *OfferLog) Invalidate(revision Revision) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.recent, l.minRevision, l.searches, l.watches = l.recent[:0], revision, nil, nil
+	l.historySearches, l.lastRevision = nil, max(l.lastRevision, revision)
 }
 
 // addOffer does nothing if l is nil.
@@ -76,9 +80,12 @@ func (l *OfferLog) addOffer(routingKey routing.Key, location []byte, revision Re
 		l.minRevision = l.recent[droppedCount-1].revision
 		l.recent = slices.Delete(l.recent, 0, droppedCount)
 	}
-	l.recent = append(l.recent, recentOffer{hash, revision})
+	l.recent, l.lastRevision = append(l.recent, recentOffer{hash, revision}), revision
+	for _, search := range l.historySearches {
+		search.locations.addOffer(hash)
+	}
 	if search := l.searches[routingKey]; search != nil {
-		search.addOffer(hash)
+		search.locations.addOffer(hash)
 	}
 	for _, watch := range l.watches {
 		watch.addOffer(hash)
@@ -165,7 +172,7 @@ func (l *OfferLog) findSearch(routingKey routing.Key) *keylessSearch {
 func (l *OfferLog) addSearch(routingKey routing.Key, search *keylessSearch, revision Revision) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err := l.visitOffersLocked(revision, search.addOffer); err != nil {
+	if err := l.visitOffersLocked(revision, search.locations.addOffer); err != nil {
 		return err
 	}
 	if l.searches == nil {

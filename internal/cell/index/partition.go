@@ -113,7 +113,7 @@ type PartitionStatus struct {
 	HasTransfer bool
 	// NeedsExchange means that its peerpb.BucketState may differ from that of other partitions.
 	NeedsExchange bool
-	// ClosedRevision is the revision of a closed state, or 0.
+	// ClosedRevision is the revision of a closed state that no recovery has left unconfirmed, or 0.
 	ClosedRevision uint64
 }
 
@@ -128,7 +128,7 @@ func ReadPartitionStatus(view kv.Reader, scope Scope) (PartitionStatus, error) {
 		HasTransfer:   bucket.transfer != nil,
 		NeedsExchange: bucket.isUnpublished || bucket.isUnconfirmed(scope.HistoryID) || bucket.lacksRevision(),
 	}
-	if bucket.isClosed {
+	if bucket.isClosed && !bucket.isUnconfirmed(scope.HistoryID) {
 		status.ClosedRevision = uint64(bucket.stateRevision)
 	}
 	return status, nil

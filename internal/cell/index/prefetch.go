@@ -133,7 +133,11 @@ func prefetchAbortMultipartUpload(bucket bucketReader, request *cellindexv1.Abor
 func prefetchCompleteMultipartUpload(bucket bucketReader, request *cellindexv1.CompleteMultipartUploadRequest) {
 	bucket.prefetchEntry(request.Key, "")
 	upload, err := bucket.findUpload(request.Key, request.UploadId)
-	if err == nil && bucket.checkSparseCompletion(&upload, request) == nil {
-		_ = bucket.openParts(request.Key, upload.sequence).scanParts(1, func(*partRecord) error { return nil })
+	switch parts := bucket.openParts(request.Key, upload.sequence); {
+	case err != nil:
+	case isSparseCompletion(&upload, request):
+		_, _ = parts.findListedParts(request.Parts)
+	default:
+		_ = parts.scanParts(1, func(*partRecord) error { return nil })
 	}
 }

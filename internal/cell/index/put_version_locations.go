@@ -27,9 +27,7 @@ func listLocations(described *cellindexv1.ObjectVersion) iter.Seq[[]byte] {
 // if that needs a long search, and the Lookahead has no valid result.
 func (b *bucketWriter) checkVersionLocations(request *cellindexv1.PutVersionRequest) error {
 	requested := request.Version
-	// Without IDs and a time, the version is a new write like that of a PutObject.
-	isDated := requested.WriteId != 0 || requested.LastModifiedMs != 0
-	needsRecords := isDated && !request.AcceptFreedLocations && b.mayHaveCollected(requested)
+	needsRecords := mayNeedRecords(request) && b.mayHaveCollected(requested)
 	if !hasLocation(requested) || (b.delivered.isEmpty() && !needsRecords) {
 		return nil
 	}
@@ -38,7 +36,7 @@ func (b *bucketWriter) checkVersionLocations(request *cellindexv1.PutVersionRequ
 	if states == nil || b.delivered.last.chunk > b.lookahead.bucket.lastSequence ||
 		states.hasDeliveryAfter(delivered, b.delivered) {
 		err := kv.LimitScans(b.reader, searchScanLimit, func() (err error) {
-			states, err = b.searchVersionLocations(requested)
+			states, err = b.searchVersionLocations(request)
 			return err
 		})
 		if delivered = b.delivered; err != nil {
@@ -58,6 +56,11 @@ func (b *bucketWriter) checkVersionLocations(request *cellindexv1.PutVersionRequ
 	return nil
 }
 
+// mayNeedRecords is false for a version without IDs and a time, which is a new write like that of a PutObject.
+func mayNeedRecords(request *cellindexv1.PutVersionRequest) bool {
+	return (request.Version.WriteId != 0 || request.Version.LastModifiedMs != 0) && !request.AcceptFreedLocations
+}
+
 // hasDeliveryAfter reports whether a record of s can have been delivered while the range grew from earlier to later.
 func (s locationStates) hasDeliveryAfter(earlier, later deliveredRange) bool {
 	for _, state := range s {
@@ -69,9 +72,10 @@ func (s locationStates) hasDeliveryAfter(earlier, later deliveredRange) bool {
 	return false
 }
 
-// searchVersionLocations is searchOffer for all locations of requested. It reads the key's history once.
-func (b *bucketReader) searchVersionLocations(requested *cellindexv1.ObjectVersion) (locationStates, error) {
-	states := locationStates{}
+// searchVersionLocations is searchOffer for all locations of a request. It reads the key's history at most once,
+// and only if a reference can change the result.
+func (b *bucketReader) searchVersionLocations(request *cellindexv1.PutVersionRequest) (locationStates, error) {
+	states, requested := locationStates{}, request.Version
 	for location := range listLocations(requested) {
 		states.trackLocation(location)
 	}
@@ -94,7 +98,12 @@ func (b *bucketReader) searchVersionLocations(requested *cellindexv1.ObjectVersi
 			}
 		}
 	}
-	return states, b.findReferences(requested.Key, states)
+	for _, state := range states {
+		if state.isReleased() || mayNeedRecords(request) {
+			return states, b.findReferences(requested.Key, states)
+		}
+	}
+	return states, nil
 }
 
 // insertionCounts counts the calls of PutVersion by a hash of their key. Such a call can insert an old entry, which

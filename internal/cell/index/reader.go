@@ -35,16 +35,33 @@ func fromView[M cellindexv1.RequestBody](
 }
 
 type bucketRequest interface {
+	cellindexv1.RequestBody
 	GetAccount() string
 	GetBucket() string
 }
 
 // fromBucket adapts a read of an existing bucket. A pointer would move the bucketReader to the heap.
 func fromBucket[M bucketRequest](answer func(bucketReader, Scope, M) (*cellindexv1.Response, error)) answerFunc[M] {
+	return fromSettingsIf(func(M) bool { return false }, answer)
+}
+
+// fromSettings adapts a read of a bucket's settings. With a key, it describes only the partition of that key.
+func fromSettings[M bucketRequest](answer func(bucketReader, Scope, M) (*cellindexv1.Response, error)) answerFunc[M] {
+	return fromSettingsIf(func(request M) bool { return request.Envelope().RoutedKey() == "" }, answer)
+}
+
+func fromSettingsIf[M bucketRequest](
+	needsPublication func(M) bool, answer func(bucketReader, Scope, M) (*cellindexv1.Response, error),
+) answerFunc[M] {
 	return func(_ *Reader, view kv.Reader, scope Scope, request M) (*cellindexv1.Response, error) {
 		var bucket bucketReader
 		if err := bucket.open(view, scope.getPartition(), request.GetAccount(), request.GetBucket()); err != nil {
 			return nil, err
+		}
+		if bucket.hasBeenSplit && needsPublication(request) {
+			if err := bucket.selectPublishedSettings(&scope); err != nil {
+				return nil, err
+			}
 		}
 		response, err := answer(bucket, scope, request)
 		bucket.addDocumentRevision(response)
@@ -52,13 +69,7 @@ func fromBucket[M bucketRequest](answer func(bucketReader, Scope, M) (*cellindex
 	}
 }
 
-// answerGetBucket describes only the partition of the request's key, if it has one.
-func answerGetBucket(b bucketReader, scope Scope, m *cellindexv1.GetBucketRequest) (*cellindexv1.Response, error) {
-	if m.Key == "" {
-		if err := b.checkIsPublished(scope.HistoryID); err != nil {
-			return nil, err
-		}
-	}
+func answerGetBucket(b bucketReader, scope Scope, _ *cellindexv1.GetBucketRequest) (*cellindexv1.Response, error) {
 	return b.getBucket(scope), nil
 }
 

@@ -100,21 +100,16 @@ func (b *bucketWriter) flushReleases() {
 // scanReleases visits the releases with the key and kind of sought, and for a locationRelease with its subject.
 // Each encoding is one scan, newest first.
 func (b *bucketReader) scanReleases(sought release, visit func(subject uint64, item recordPosition) error) error {
-	omittedSize, keys := 8+1, b.encodeReleaseKeys(sought)
-	if sought.kind == uploadRelease {
-		omittedSize += 8
-	}
+	keys := b.encodeReleaseKeys(sought)
 	for _, sample := range [...][]byte{keys.legacy, keys.ordered} {
 		if sample == nil {
 			continue
 		}
-		err := kv.Scan(b.reader, kv.PrefixRange(sample[:len(sample)-omittedSize]), func(storageKey, _ []byte) error {
+		err := kv.Scan(b.reader, sought.getScannedRange(sample), func(storageKey, _ []byte) error {
 			if len(storageKey) != len(sample) {
 				return newCorruptionError("release key", storageKey)
 			}
-			suffix := storageKey[len(storageKey)-releaseTrailerSize+1:]
-			item := recordPosition{chunk: sequence(^binary.BigEndian.Uint64(suffix[8:])), ordinal: ^suffix[16]}
-			return visit(binary.BigEndian.Uint64(suffix), item)
+			return visit(decodeReleaseKey(storageKey))
 		})
 		if err != nil {
 			return err
@@ -123,15 +118,34 @@ func (b *bucketReader) scanReleases(sought release, visit func(subject uint64, i
 	return nil
 }
 
+// getScannedRange takes a key of r, and returns the bounds of scanReleases in its encoding.
+func (r release) getScannedRange(sample []byte) kv.Range {
+	omittedSize := 8 + 1
+	if r.kind == uploadRelease {
+		omittedSize += 8
+	}
+	return kv.PrefixRange(sample[:len(sample)-omittedSize])
+}
+
+func decodeReleaseKey(storageKey []byte) (subject uint64, item recordPosition) {
+	suffix := storageKey[len(storageKey)-releaseTrailerSize+1:]
+	item = recordPosition{chunk: sequence(^binary.BigEndian.Uint64(suffix[8:])), ordinal: ^suffix[16]}
+	return binary.BigEndian.Uint64(suffix), item
+}
+
+// findLocationRelease is findReleases for one location, without the items that are uploads.
+func (b *bucketReader) findLocationRelease(key, location string, state *locationState) error {
+	sought := release{key: key, kind: locationRelease, subject: xxhash.Sum64String(location)}
+	return b.scanReleases(sought, func(_ uint64, newest recordPosition) error {
+		state.addRelease(newest)
+		return kv.ErrStopScan
+	})
+}
+
 // findReleases sets lastRelease in states from the garbage items of key.
 func (b *bucketReader) findReleases(key string, states locationStates) error {
 	for location, state := range states {
-		sought := release{key: key, kind: locationRelease, subject: xxhash.Sum64String(location)}
-		err := b.scanReleases(sought, func(_ uint64, newest recordPosition) error {
-			state.addRelease(newest)
-			return kv.ErrStopScan
-		})
-		if err != nil {
+		if err := b.findLocationRelease(key, location, state); err != nil {
 			return err
 		}
 	}

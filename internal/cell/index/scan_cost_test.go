@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // countScannedRows returns the number of iterator steps of call.
@@ -40,15 +39,38 @@ func TestSmallPutVersionReadsNoPartOfTheStoredVersion(t *testing.T) {
 	}))
 }
 
-func TestOverdueGarbageFetchStopsWithinALongHistory(t *testing.T) {
-	const versionCount, partCount = 20, 1000
+func TestPutVersionOfNewLocationsReadsNoHistory(t *testing.T) {
 	f := newFixture(t)
 	f.enableVersioning()
-	for writeID := range int64(versionCount) {
-		f.putMultipartVersion(100+writeID, partCount)
+	f.deleteObject("other", f.putObject("other", "delivered"))
+	f.putMultipartVersion(100, 1000)
+	require.Len(t, f.listGarbageLocations(), 1)
+	request := &pb.PutVersionRequest{
+		Version:              &pb.ObjectVersion{Key: "k", VersionId: "new", WriteId: 200, Location: []byte("new")},
+		AcceptFreedLocations: true,
 	}
-	f.deleteObject("k", f.putObject("k", "deleted"))
-	f.isOverdue = true
-	rowCount := f.countScannedRows(func() { f.executeRequest(&pb.FetchGarbageRequest{}) })
-	knownissue.ExpectFailure(t, "long-history-stops-garbage", rowCount >= versionCount*partCount)
+	require.Less(t, f.countScannedRows(func() { f.executeRequest(request) }), 10)
+}
+
+func TestSparseCompletionCostsOnlyItsListedParts(t *testing.T) {
+	const partCount = 1000
+	f := newFixture(t)
+	uploadID := f.createUpload("k")
+	request := &pb.CompleteMultipartUploadRequest{Key: "k", UploadId: uploadID}
+	var omitted []string
+	for number := range int32(partCount) {
+		part := newPart(uploadID, number+1, fmt.Sprintf("%04d", number+1))
+		if f.executeRequest(part); part.PartNumber%400 == 0 {
+			request.Parts = append(request.Parts, &pb.CompletedPart{PartNumber: part.PartNumber, Etag: part.Etag})
+		} else {
+			omitted = append(omitted, string(part.Location))
+		}
+	}
+	require.Less(t, f.countScannedRows(func() { f.executeRequest(request) }), 10)
+	require.Less(t, f.store.(*instrumentedStore).writeCount, 20)
+	require.Equal(t, "0400 0800", formatLocations(f.readRange(0, 0)))
+	require.Equal(t, omitted, f.listGarbageLocations())
+	f.deleteObject("k", "")
+	f.acknowledgeGarbage(f.fetchGarbage(0)...)
+	require.Zero(t, f.getUsage().GarbageRecordCount)
 }

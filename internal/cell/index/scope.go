@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -72,6 +73,11 @@ type Scope struct {
 	KeepsOffer bool
 	// Lookahead is nil, or that of the mutation's last LongScanError after its Read.
 	Lookahead *Lookahead
+	// Uploads may be nil. Only ExchangeBucketState uses it.
+	Uploads *UploadCheck
+	// PublishedState, unless it is nil, has been the state of the first partition during the read, and has since
+	// reached all others.
+	PublishedState *peerpb.BucketState
 	// Only ListBuckets uses BucketCache, which may be nil.
 	BucketCache *BucketCache
 	// Revision is the one that a mutation creates, or that ListBuckets or FetchGarbage reads.

@@ -295,7 +295,7 @@ func describeStandby(
 	b bucketReader, scope Scope, _ *cellindexv1.GetBucketStandbyRequest,
 ) (*cellindexv1.Response, error) {
 	stored, err := b.readConfiguration()
-	if err := cmp.Or(err, b.checkIsPublished(scope.HistoryID)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	check := scope.findDemotionCheck(&b)

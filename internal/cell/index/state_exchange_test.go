@@ -12,7 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
-func TestKnownIssueOverlappingChangesStarveAReadOfTheSettings(t *testing.T) {
+func TestReadOfTheSettingsUsesAPublishedStateDuringOverlappingChanges(t *testing.T) {
 	f := newSplitFixture(t)
 	f.splitAt("m")
 	changeDocument := func(value int) {
@@ -21,7 +21,6 @@ func TestKnownIssueOverlappingChangesStarveAReadOfTheSettings(t *testing.T) {
 		require.NoError(t, err)
 	}
 	const changeCount = 10
-	refusalCount := 0
 	changeDocument(0)
 	for i := range changeCount {
 		published := f.exchangeState("", nil).State
@@ -29,11 +28,16 @@ func TestKnownIssueOverlappingChangesStarveAReadOfTheSettings(t *testing.T) {
 		changeDocument(i + 1)
 		cell, scope := f.findPartition("")
 		require.NoError(t, cell.evaluator.FinishPublication(cell.store, scope, published.Revision))
-		if _, err := f.tryRequest(&pb.GetBucketRequest{}); errors.Is(err, pb.Error_UNAVAILABLE) {
-			refusalCount++
-		}
+		read := addressRequest(&pb.GetBucketConfigurationRequest{Name: "policy"})
+		cell.evaluator.Flush(cell.store)
+		_, err := cell.reader.Read(cell.store, scope, read)
+		require.Same(t, ErrUnpublished, err)
+		scope.PublishedState = published
+		response, err := cell.reader.Read(cell.store, scope, read)
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprint(i), string(response.GetGetBucketConfiguration().Value))
+		require.Equal(t, published.Configuration.Revision, response.GetGetBucketConfiguration().Revision)
 	}
-	knownissue.ExpectFailure(t, "split-settings-unavailable", refusalCount == changeCount)
 }
 
 func TestKnownIssueClosedPartitionNeedsTheFirstCell(t *testing.T) {
@@ -67,18 +71,70 @@ func (i rowCountingIterator) Next() bool {
 	return i.Iterator.Next()
 }
 
-func TestKnownIssueClosingScansAllUploadsWithinTheEvaluation(t *testing.T) {
+func TestClosingScansNoUploadWithinTheEvaluation(t *testing.T) {
+	cases := map[string]struct {
+		uploadCount, keySize int
+		isRefused            bool
+	}{
+		"few":        {4 * searchScanLimit, maxKeySize, false},
+		"short keys": {maxUncheckedUploadCount + 1, 10, false},
+		"long keys":  {maxUncheckedUploadCount + 1, maxKeySize, true},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newSplitFixture(t)
+			f.splitAt("m")
+			for _, prefix := range []string{"a", "z"} {
+				for i := range c.uploadCount {
+					f.executeRequest(&pb.CreateMultipartUploadRequest{
+						Key: fmt.Sprintf("%s%0*d", prefix, c.keySize-1, i),
+					})
+				}
+			}
+			rowCount := new(int)
+			first, scope := f.findPartition("")
+			_, err := first.evaluator.Evaluate(
+				rowCountingStore{first.store, rowCount}, scope, addressRequest(&pb.DeleteBucketRequest{}))
+			require.ErrorIs(t, err, ErrNeedsClosing)
+			require.NoError(t, first.evaluator.CloseBucket(first.store, scope))
+			closed := f.exchangeState("", nil).State
+
+			later, scope := f.findPartition("m")
+			later.evaluator.Flush(later.store)
+			plan, err := PlanExchange(later.store, scope, closed)
+			if plan.NeedsUploadScan {
+				scope.Uploads, err = CheckUploads(later.store, scope)
+			}
+			require.NoError(t, err)
+			result, err := later.evaluator.ExchangeBucketState(rowCountingStore{later.store, rowCount}, scope, closed)
+			require.NoError(t, err)
+			require.Equal(t, c.isRefused, result.DeletionRefusal != "")
+			require.Equal(t, !c.isRefused, result.State.IsClosed)
+			require.Zero(t, *rowCount)
+		})
+	}
+}
+
+func TestClosingCountsAnUploadThatFollowsItsScan(t *testing.T) {
 	f := newSplitFixture(t)
 	f.splitAt("m")
-	const uploadCount = 4 * searchScanLimit
-	for i := range uploadCount {
-		f.executeRequest(&pb.CreateMultipartUploadRequest{Key: fmt.Sprint("z", i)})
+	createUpload := func(number int) {
+		f.executeRequest(&pb.CreateMultipartUploadRequest{Key: fmt.Sprintf("z%0*d", maxKeySize-1, number)})
 	}
-	first, scope := f.findPartition("")
-	require.NoError(t, first.evaluator.CloseBucket(first.store, scope))
+	for i := range maxUncheckedUploadCount {
+		createUpload(i)
+	}
 	later, scope := f.findPartition("m")
-	store := rowCountingStore{later.store, new(int)}
-	_, err := later.evaluator.ExchangeBucketState(store, scope, f.exchangeState("", nil).State)
+	later.evaluator.Flush(later.store)
+	checked, err := CheckUploads(later.store, scope)
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "split-deletion-scans-uploads", *store.rowCount > searchScanLimit)
+	require.NoError(t, checked.rejection)
+	createUpload(maxUncheckedUploadCount)
+	first, firstScope := f.findPartition("")
+	require.NoError(t, first.evaluator.CloseBucket(first.store, firstScope))
+	scope.Uploads = checked
+	result, err := later.evaluator.ExchangeBucketState(later.store, scope, f.exchangeState("", nil).State)
+	require.NoError(t, err)
+	require.False(t, result.State.IsClosed)
 }

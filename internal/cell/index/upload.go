@@ -134,18 +134,13 @@ func (b *bucketWriter) abortMultipartUpload(
 	return (&cellindexv1.AbortMultipartUploadResponse{}).Envelope(), nil
 }
 
-// uploadCheck says whether DeleteBucket could abort the uploads of a bucket.
-type uploadCheck struct {
-	// rejection is nil if it could.
-	rejection error
-}
-
-func (b *bucketReader) checkAbortedUploads() (*uploadCheck, error) {
+func (b *bucketReader) checkAbortedUploads() (*UploadCheck, error) {
+	check := &UploadCheck{start: b.start, end: b.end, lastSequence: b.lastSequence}
 	_, err := b.listAbortedUploads()
 	if isRejection(err) {
-		return &uploadCheck{rejection: err}, nil
+		check.rejection, err = err, nil
 	}
-	return &uploadCheck{}, err
+	return check, err
 }
 
 func (b *bucketReader) listAbortedUploads() ([]garbageItem, error) {

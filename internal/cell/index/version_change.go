@@ -61,6 +61,10 @@ func (b *bucketWriter) applyVersionChanges(key string, changes ...versionChange)
 	if changes[0].isNewWrite() {
 		b.assignWriteID(changes)
 	}
+	if last := &changes[len(changes)-1]; changes[0].cause == causeRestore ||
+		(last.cause == causeSupersession && last.before.sequence != last.after.sequence) {
+		b.offers.removeSearches(b.routingKey, b.revision)
+	}
 	// An entry can take the storage key that another one leaves, so all deletions come first.
 	for i := range changes {
 		b.deleteReplacedRows(key, &changes[i], changes)

@@ -37,8 +37,10 @@ type Config struct {
 	Fences *fence.Store
 	// CollectEvidence inspects the reachable replicas of the region, and updates the routing map and Fences.
 	CollectEvidence func(context.Context) (ownership.Evidence, error)
-	Pool            *transport.Pool
-	Caller          *peer.Caller
+	// FindLeader returns the leader of a cell of which the node has a follower, and otherwise nil. It may be nil.
+	FindLeader func(routing.CellID) *peerpb.Member
+	Pool       *transport.Pool
+	Caller     *peer.Caller
 	// MinTableSize is that of cell.CopyLimits.
 	MinTableSize int
 	// WaitForBandwidth paces the copied bytes together with the node's other copies.
@@ -155,19 +157,12 @@ func callLeader[Response any](
 	ctx context.Context, config Config, id routing.CellID,
 	call func(context.Context, peerpb.TransferServiceClient) (*Response, error),
 ) (*Response, error) {
-	return callLeaderWithTimeout(ctx, config, id, callAttemptTimeout, call)
-}
-
-func callLeaderWithTimeout[Response any](
-	ctx context.Context, config Config, id routing.CellID, attemptTimeout time.Duration,
-	call func(context.Context, peerpb.TransferServiceClient) (*Response, error),
-) (*Response, error) {
 	routingMap := config.GetMap()
 	if routingMap == nil {
 		return nil, errNoRoutingMap
 	}
 	target := peer.TargetIn(routingMap, id)
-	target.AttemptTimeout = attemptTimeout
+	target.AttemptTimeout = callAttemptTimeout
 	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
 	defer cancel()
 	sendRequest := func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {

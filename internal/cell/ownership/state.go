@@ -100,6 +100,12 @@ func (s *State) FindOwned(position routing.Position) *Record {
 	return nil
 }
 
+// HasRecord reports whether s has a record that equals expected.
+func (s *State) HasRecord(expected Record) bool {
+	found := s.FindRecord(expected.Span.Start())
+	return found != nil && *found == expected
+}
+
 // ListOwned returns the records of the spans that the cell owns.
 func (s *State) ListOwned() []Record {
 	return slices.DeleteFunc(slices.Clone(s.Records), func(record Record) bool { return record.Cell != s.Cell })

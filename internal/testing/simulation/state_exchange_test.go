@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func startSplitBucket(region *Region) splitProbe {
@@ -39,17 +38,61 @@ func TestSettingsOfASplitBucketChangeWhileACommitTakesOverASecond(t *testing.T) 
 	})
 }
 
-func TestKnownIssueSettingsNeedTheLinkBetweenTwoLeaders(t *testing.T) {
+func TestSettingsOfASplitBucketNeedNoLinkBetweenTwoLeaders(t *testing.T) {
 	t.Parallel()
 	Run(t, separateCells, func(t *testing.T, region *Region) {
 		p := startSplitBucket(region)
-		heal := region.Partition(
-			[]string{region.WaitForCell(p.source).Leader}, []string{region.WaitForCell(p.destination).Leader})
-		knownissue.ExpectFailure(t, "split-settings-unavailable",
-			cellindexv1.AsError(p.changeVersioning()).GetOutcome() == cellindexv1.Error_UNKNOWN)
-		heal()
+		defer region.Partition(
+			[]string{region.WaitForCell(p.source).Leader}, []string{region.WaitForCell(p.destination).Leader})()
 		require.NoError(t, p.changeVersioning())
 	})
+}
+
+func TestSplitBucketIsChangedAndDeletedWhileAnExchangeTakesOverFiveSeconds(t *testing.T) {
+	t.Parallel()
+	faults := map[string]func(splitProbe, *Region) (end func()){
+		"network": func(_ splitProbe, region *Region) func() { return region.delayLinksBetweenNodes(2 * time.Second) },
+		"disks": func(p splitProbe, _ *Region) func() {
+			return p.applyToVoters(p.operator.listPartitions()[1].Cell,
+				func(m *Machine) func() { return m.SlowDownSyncs(3 * time.Second) })
+		},
+	}
+	for name, startFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Run(t, separateCells, func(t *testing.T, region *Region) {
+				p := startSplitBucket(region)
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+				defer cancel()
+				client := p.writer.client
+				p.deleteAllVersions(ctx)
+				defer startFault(p, region)()
+				time.Sleep(20 * time.Second)
+				_, err := client.PutBucketVersioning(ctx,
+					&cellindexv1.PutBucketVersioningRequest{Account: bulkName, Bucket: bulkName, Enabled: true})
+				require.NoError(t, err)
+				_, err = client.DeleteBucket(ctx, &cellindexv1.DeleteBucketRequest{Account: bulkName, Bucket: bulkName})
+				require.NoError(t, err)
+			})
+		})
+	}
+}
+
+func (p splitProbe) deleteAllVersions(ctx context.Context) {
+	listing := &cellindexv1.ListObjectVersionsRequest{Account: bulkName, Bucket: bulkName}
+	for {
+		page, err := p.writer.client.ListObjectVersions(ctx, listing)
+		require.NoError(p.t, err)
+		if len(page.Versions) == 0 {
+			return
+		}
+		for _, version := range page.Versions {
+			_, err := p.writer.client.DeleteObject(ctx, &cellindexv1.DeleteObjectRequest{
+				Account: bulkName, Bucket: bulkName, Key: version.Key, VersionId: version.VersionId,
+			})
+			require.NoError(p.t, err)
+		}
+	}
 }
 
 func TestSettingsOfASplitBucketNeedNoFormerCell(t *testing.T) {

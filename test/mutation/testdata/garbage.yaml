@@ -28,3 +28,21 @@ KeylessSearchIgnoresOffers:
   original: location.isOffered.Store(true)
   replacement: ''
   tests: TestKeylessSearchSeesWritesBetweenItsCalls
+
+HistorySearchIgnoresOffers:
+  package: internal/cell/index
+  original: record.isOffered = found.isOffered.Load()
+  replacement: ''
+  tests: TestHistorySearchSeesWritesBetweenItsCalls
+
+HistorySearchReadsTheCurrentVersionOnce:
+  package: internal/cell/index
+  original: s.stage <= versionStage {
+  replacement: s.stage == uploadStage {
+  tests: TestHistorySearchSeesWritesBetweenItsCalls
+
+HistorySearchOutlastsAReordering:
+  package: internal/cell/index
+  original: b.offers.removeSearches(b.routingKey, b.revision)
+  replacement: ''
+  tests: TestHistorySearchSeesANullVersionThatChangesItsSlot

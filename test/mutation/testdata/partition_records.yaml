@@ -127,8 +127,8 @@ ListingReadsTheNextPartition:
 
 DeleteObjectsAppliesForeignKeys:
   package: internal/cell/index
-  original: 'return !covered.Contains(object.Key)'
-  replacement: 'return false'
+  original: 'if covered.Contains(object.Key) { subset'
+  replacement: 'if true { subset'
   tests: TestRetriedDeleteObjectsAppliesEachEntryOnce
   test_package: internal/cell
 
@@ -176,7 +176,7 @@ PartitionWithVersionsIsClosed:
 
 AbandonedDeletionStaysClosed:
   package: internal/cell
-  original: 'case isFirst && isOverdue:'
+  original: 'case isFirst && isAbandoned:'
   replacement: 'case false:'
   tests: TestDeleteBucketRollsBackAfterACrashInItsFirstPhase
 
@@ -272,8 +272,8 @@ PublicationTrustsTheRoutingMap:
 
 UnpublishedSettingsAreRead:
   package: internal/cell/index
-  original: 'if !b.hasUnpublishedSettings() && !b.isUnconfirmed(historyID) {'
-  replacement: 'if !b.isUnconfirmed(historyID) {'
+  original: 'if !b.hasUnpublishedSettings() && !b.isUnconfirmed(scope.HistoryID) {'
+  replacement: 'if !b.isUnconfirmed(scope.HistoryID) {'
   tests: TestSettingsAreReadOnlyOnceEveryPartitionHasThem
 
 RecoveredPartitionReplacesALaterBucket:

@@ -1,19 +1,32 @@
 EachCallExchangesByItself:
   package: internal/cell
-  original: last := s.lastRounds[key]
-  replacement: var last *sharedRound
+  original: rounds.joinRound(context.Background(), call.Key, finish)
+  replacement: newSharedRounds(rounds.term, rounds.cell, rounds.run).joinRound(context.Background(), call.Key, finish)
   tests: TestConcurrentCallsOnASplitBucketShareTheirExchanges
 
 ExchangeOutlastsNoSlowCommit:
   package: internal/cell/move
-  original: startSearch(cells, leaderCallTimeout)
-  replacement: startSearch(cells, callAttemptTimeout)
+  original: s.searchOwner(ctx, position, state, 0, maxExchangeDuration)
+  replacement: s.searchOwner(ctx, position, state, 0, callAttemptTimeout)
   test_package: internal/testing/simulation
   tests: TestSettingsOfASplitBucketChangeWhileACommitTakesOverASecond
 
 ExchangeWaitsForTheFormerCell:
   package: internal/cell/move
-  original: startSearch(cells[1:], callAttemptTimeout)
-  replacement: ''
+  original: 'range [...]int{0, 1}'
+  replacement: 'range [...]int{0}'
   test_package: internal/testing/simulation
   tests: TestSettingsOfASplitBucketNeedNoFormerCell
+
+ClosingTrustsAnOutdatedScan:
+  package: internal/cell/index
+  original: (checked.rejection != nil || checked.lastSequence == b.lastSequence)
+  replacement: 'true'
+  tests: TestClosingCountsAnUploadThatFollowsItsScan
+
+FollowerForwardsNoExchange:
+  package: internal/cell/move
+  original: if s.config.FindLeader != nil && !request.IsForwarded {
+  replacement: if false {
+  test_package: internal/testing/simulation
+  tests: TestSettingsOfASplitBucketNeedNoLinkBetweenTwoLeaders
