@@ -183,8 +183,10 @@ func WriteRetention(writer kv.Writer, settings *cellindexv1.RetentionSettings) e
 // a Unix time in nanoseconds.
 func WriteRecoveredRetention(
 	writer kv.Writer, settings *cellindexv1.RetentionSettings, incarnation uint64, startTime int64,
+	proposals ...*peerpb.FenceProposal,
 ) error {
 	recovered := newCellSettings(settings)
+	recovered.FenceProposals = proposals
 	recovered.DatedIncarnation, recovered.IncarnationStartTime = incarnation, startTime
 	return writeMessage(writer, settingsKey, recovered)
 }
@@ -209,6 +211,11 @@ func (r *Retention) GetIncarnationStartTime(incarnation uint64) int64 {
 	return 0
 }
 
+// ListFenceProposals returns peerpb.CellSettings.FenceProposals. The caller must not modify them.
+func (r *Retention) ListFenceProposals() []*peerpb.FenceProposal {
+	return r.settings.Load().FenceProposals
+}
+
 // UpdateSettings commits the MergeRetention of settings and those of the cell. term
 // must end only with the leadership, or the leader could miss that they have committed.
 func (r *Retention) UpdateSettings(
@@ -225,6 +232,7 @@ func (r *Retention) UpdateSettings(
 	}
 	next, previous := newCellSettings(settings), r.settings.Load()
 	next.IncarnationStartTime, next.DatedIncarnation = previous.IncarnationStartTime, previous.DatedIncarnation
+	next.FenceProposals = previous.FenceProposals
 	write := func(transaction kv.Transaction, _ *entry) error { return writeMessage(transaction, settingsKey, next) }
 	if err := r.proposeEntry(write).Wait(term); err != nil {
 		return err

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -38,6 +40,8 @@ func (n *Node) openBackups() (err error) {
 		Pool:          n.pool,
 		WallClock:     n.config.WallClock,
 		Logger:        n.config.Logger,
+
+		FindMedianTime: func(own time.Time) time.Time { return n.peerClocks.FindMedianTime(own) },
 	})
 	n.backups.Service = &bucketrestore.Service{Service: uploads}
 	n.backups.Stager, err = backup.NewStager(reader)

@@ -62,7 +62,7 @@ func (m *testMachine) requireOnlyInJournal(key string) {
 // completeLog makes the test cell's log on the disk of a stopped node independent of the journal.
 func completeLog(t *testing.T, disk *testDisk) {
 	journal := replicadir.ReadJournal(disk, "/data")
-	require.NoError(t, replicadir.Directory{FS: disk, Path: testReplicaPath}.CompleteLog(journal, slog.Default()))
+	replicadir.Directory{FS: disk, Path: testReplicaPath}.CompleteLog(journal, slog.Default())
 	require.NoError(t, journal.Close())
 }
 
@@ -260,11 +260,13 @@ func TestShutdownFailsIfAReplicaStillNeedsTheJournal(t *testing.T) {
 
 func TestReplicaThatIsArchivedDuringReadErrorsStaysReadable(t *testing.T) {
 	for name, test := range map[string]struct {
-		unreadablePath                 string
-		isCopiedByOperator, isReadOnly bool
+		unreadablePath                            string
+		isCopiedByOperator, isReadOnly, failsCopy bool
 	}{
 		"node, journal":           {unreadablePath: testJournalPath},
 		"node, log":               {unreadablePath: testReplicaPath + "/log/0"},
+		"node, journal and copy":  {unreadablePath: testJournalPath, failsCopy: true},
+		"node, log and copy":      {unreadablePath: testReplicaPath + "/log/0", failsCopy: true},
 		"operator, journal":       {unreadablePath: testJournalPath, isCopiedByOperator: true},
 		"operator, log":           {unreadablePath: testArchivePath + "/log/0", isCopiedByOperator: true},
 		"operator, read-only log": {unreadablePath: testArchivePath, isCopiedByOperator: true, isReadOnly: true},
@@ -284,7 +286,9 @@ func TestReplicaThatIsArchivedDuringReadErrorsStaysReadable(t *testing.T) {
 					var isRepaired atomic.Bool
 					r.b.disk.FS = errorfs.Wrap(r.b.disk.FS, errorfs.InjectorFunc(func(o errorfs.Op) error {
 						isAffected := o.Kind == errorfs.OpFileReadAt || test.isReadOnly && o.Kind == errorfs.OpMkdirAll
-						if isAffected && !isRepaired.Load() && strings.HasPrefix(o.Path, test.unreadablePath) {
+						isAffected = isAffected && strings.HasPrefix(o.Path, test.unreadablePath) ||
+							test.failsCopy && strings.HasSuffix(o.Path, "/log/incomplete")
+						if isAffected && !isRepaired.Load() {
 							return syscall.EIO
 						}
 						return nil
@@ -301,7 +305,7 @@ func TestReplicaThatIsArchivedDuringReadErrorsStaysReadable(t *testing.T) {
 					}
 					r.b.powerOff()
 				}
-				if !test.isReadOnly {
+				if !test.isReadOnly && !test.failsCopy {
 					require.NoError(t, r.b.disk.RemoveAll(testJournalPath))
 				}
 				for range 2 { // The first read deletes the saved journal.

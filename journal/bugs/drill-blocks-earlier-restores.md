@@ -21,7 +21,7 @@ looks like discarded replicas behind a partition, and the start exists to exclud
 **Limit.** A copy's start remains if the operator ignores the problem, and the original's recovery then skips that
 incarnation number, as after a failed attempt. It looks like the start of a real incarnation that was lost in turn, so
 the times between the two starts are refused. The store holds the same files in both cases, so no check can tell them
-apart. The known issue is `skipped-incarnation`, with `TestKnownIssueRecoveryInACopyDatesASkippedIncarnation`.
+apart. That was wrong: [the fences can](skipped-incarnation.md).
 
 Another tester of backups reached the same limit with `cell restore` before the repair (`drill-before-cell-restore`).
 A restore skips to a much higher incarnation, so the copy's start is neither contradicted nor after the newest snapshot.

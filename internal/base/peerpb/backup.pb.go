@@ -516,9 +516,11 @@ type RestorePoint struct {
 	RegionId  string                 `protobuf:"bytes,2,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	CellId    uint32                 `protobuf:"varint,3,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	// The name of a snapshot, and the last log entry to apply to it.
-	Snapshot      string `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Incarnation   uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Snapshot    string `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	LastIndex   uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Incarnation uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The Raft term of the leader that has uploaded that entry, or 0. The entry is of that term or an earlier one.
+	WriterTerm    uint64 `protobuf:"varint,7,opt,name=writer_term,json=writerTerm,proto3" json:"writer_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +593,13 @@ func (x *RestorePoint) GetLastIndex() uint64 {
 func (x *RestorePoint) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RestorePoint) GetWriterTerm() uint64 {
+	if x != nil {
+		return x.WriterTerm
 	}
 	return 0
 }
@@ -1213,7 +1222,7 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\x0frequest_by_name\x18\x01 \x03(\v29.cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntryR\rrequestByName\x1ad\n" +
 	"\x12RequestByNameEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x128\n" +
-	"\x05value\x18\x02 \x01(\v2\".cellindex.v1.RestoreBucketRequestR\x05value:\x028\x01\"\xc0\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\".cellindex.v1.RestoreBucketRequestR\x05value:\x028\x01\"\xe1\x01\n" +
 	"\fRestorePoint\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tR\tbackupUrl\x12\x1b\n" +
@@ -1222,7 +1231,9 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\tR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12 \n" +
-	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\"\xc5\x01\n" +
+	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\x12\x1f\n" +
+	"\vwriter_term\x18\a \x01(\x04R\n" +
+	"writerTerm\"\xc5\x01\n" +
 	"\x14StageRestoreResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12S\n" +
 	"\x13unfinished_restores\x18\x02 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\x12B\n" +

@@ -253,6 +253,7 @@ func (m *RestorePoint) CloneVT() *RestorePoint {
 	r.Snapshot = m.Snapshot
 	r.LastIndex = m.LastIndex
 	r.Incarnation = m.Incarnation
+	r.WriterTerm = m.WriterTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -766,6 +767,9 @@ func (this *RestorePoint) EqualVT(that *RestorePoint) bool {
 		return false
 	}
 	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	if this.WriterTerm != that.WriterTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1624,6 +1628,11 @@ func (m *RestorePoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriterTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriterTerm))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Incarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
@@ -2391,6 +2400,9 @@ func (m *RestorePoint) SizeVT() (n int) {
 	}
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
+	if m.WriterTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriterTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4236,6 +4248,25 @@ func (m *RestorePoint) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriterTerm", wireType)
+			}
+			m.WriterTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriterTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

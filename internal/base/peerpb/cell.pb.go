@@ -71,7 +71,7 @@ func (x OutgoingMove_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OutgoingMove_Phase.Descriptor instead.
 func (OutgoingMove_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type CellSettings struct {
@@ -83,8 +83,10 @@ type CellSettings struct {
 	IncarnationStartTime int64 `protobuf:"varint,61,opt,name=incarnation_start_time,json=incarnationStartTime,proto3" json:"incarnation_start_time,omitempty"`
 	// Not the current incarnation after a recovery by an earlier release, which can keep both fields.
 	DatedIncarnation uint64 `protobuf:"varint,62,opt,name=dated_incarnation,json=datedIncarnation,proto3" json:"dated_incarnation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Fence.proposals of the last recovery.
+	FenceProposals []*FenceProposal `protobuf:"bytes,63,rep,name=fence_proposals,json=fenceProposals,proto3" json:"fence_proposals,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CellSettings) Reset() {
@@ -145,6 +147,76 @@ func (x *CellSettings) GetDatedIncarnation() uint64 {
 	return 0
 }
 
+func (x *CellSettings) GetFenceProposals() []*FenceProposal {
+	if x != nil {
+		return x.FenceProposals
+	}
+	return nil
+}
+
+// FenceProposal shows that a region has started no incarnation above previous_incarnation and up to incarnation
+// before a time.
+type FenceProposal struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	PreviousIncarnation uint64                 `protobuf:"varint,1,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
+	Incarnation         uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// A Unix time in nanoseconds.
+	Time          int64 `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceProposal) Reset() {
+	*x = FenceProposal{}
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceProposal) ProtoMessage() {}
+
+func (x *FenceProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceProposal.ProtoReflect.Descriptor instead.
+func (*FenceProposal) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FenceProposal) GetPreviousIncarnation() uint64 {
+	if x != nil {
+		return x.PreviousIncarnation
+	}
+	return 0
+}
+
+func (x *FenceProposal) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *FenceProposal) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 // Ownership is the stored form of ownership.State, which documents the fields
 // of this message and of its parts.
 type Ownership struct {
@@ -163,7 +235,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[1]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +247,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[1]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +260,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Ownership) GetCell() uint32 {
@@ -255,7 +327,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +339,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +352,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Dispute) GetRecord() *SpanRecord {
@@ -344,7 +416,7 @@ type CopyVersion struct {
 
 func (x *CopyVersion) Reset() {
 	*x = CopyVersion{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +428,7 @@ func (x *CopyVersion) String() string {
 func (*CopyVersion) ProtoMessage() {}
 
 func (x *CopyVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +441,7 @@ func (x *CopyVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyVersion.ProtoReflect.Descriptor instead.
 func (*CopyVersion) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CopyVersion) GetOwner() uint32 {
@@ -422,7 +494,7 @@ type SpanRecord struct {
 
 func (x *SpanRecord) Reset() {
 	*x = SpanRecord{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +506,7 @@ func (x *SpanRecord) String() string {
 func (*SpanRecord) ProtoMessage() {}
 
 func (x *SpanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +519,7 @@ func (x *SpanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRecord.ProtoReflect.Descriptor instead.
 func (*SpanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SpanRecord) GetSpan() *v1.Span {
@@ -557,7 +629,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +641,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +654,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Move) GetId() string {
@@ -647,7 +719,7 @@ type OutgoingMove struct {
 
 func (x *OutgoingMove) Reset() {
 	*x = OutgoingMove{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +731,7 @@ func (x *OutgoingMove) String() string {
 func (*OutgoingMove) ProtoMessage() {}
 
 func (x *OutgoingMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +744,7 @@ func (x *OutgoingMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutgoingMove.ProtoReflect.Descriptor instead.
 func (*OutgoingMove) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OutgoingMove) GetMove() *Move {
@@ -713,7 +785,7 @@ type CanceledMove struct {
 
 func (x *CanceledMove) Reset() {
 	*x = CanceledMove{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +797,7 @@ func (x *CanceledMove) String() string {
 func (*CanceledMove) ProtoMessage() {}
 
 func (x *CanceledMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +810,7 @@ func (x *CanceledMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanceledMove.ProtoReflect.Descriptor instead.
 func (*CanceledMove) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CanceledMove) GetId() string {
@@ -766,7 +838,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +850,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +863,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoveProgress) GetCursor() []byte {
@@ -827,7 +899,7 @@ type MoveReceipt struct {
 
 func (x *MoveReceipt) Reset() {
 	*x = MoveReceipt{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +911,7 @@ func (x *MoveReceipt) String() string {
 func (*MoveReceipt) ProtoMessage() {}
 
 func (x *MoveReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +924,7 @@ func (x *MoveReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReceipt.ProtoReflect.Descriptor instead.
 func (*MoveReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveReceipt) GetProgress() *MoveProgress {
@@ -899,7 +971,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +983,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +996,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Handoff) GetFenceSequence() uint64 {
@@ -992,7 +1064,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1076,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1089,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CellReport) GetRoutes() []*v1.Route {
@@ -1152,7 +1224,7 @@ type BackupEnd struct {
 
 func (x *BackupEnd) Reset() {
 	*x = BackupEnd{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1236,7 @@ func (x *BackupEnd) String() string {
 func (*BackupEnd) ProtoMessage() {}
 
 func (x *BackupEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1249,7 @@ func (x *BackupEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEnd.ProtoReflect.Descriptor instead.
 func (*BackupEnd) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupEnd) GetEnableTime() int64 {
@@ -1216,7 +1288,7 @@ type CellCounters struct {
 
 func (x *CellCounters) Reset() {
 	*x = CellCounters{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1300,7 @@ func (x *CellCounters) String() string {
 func (*CellCounters) ProtoMessage() {}
 
 func (x *CellCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1313,7 @@ func (x *CellCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellCounters.ProtoReflect.Descriptor instead.
 func (*CellCounters) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CellCounters) GetReads() uint64 {
@@ -1296,7 +1368,7 @@ type CellLoad struct {
 
 func (x *CellLoad) Reset() {
 	*x = CellLoad{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1380,7 @@ func (x *CellLoad) String() string {
 func (*CellLoad) ProtoMessage() {}
 
 func (x *CellLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1393,7 @@ func (x *CellLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLoad.ProtoReflect.Descriptor instead.
 func (*CellLoad) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CellLoad) GetReadsPerSecond() float64 {
@@ -1371,7 +1443,7 @@ type BucketLoad struct {
 
 func (x *BucketLoad) Reset() {
 	*x = BucketLoad{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1455,7 @@ func (x *BucketLoad) String() string {
 func (*BucketLoad) ProtoMessage() {}
 
 func (x *BucketLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1468,7 @@ func (x *BucketLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketLoad.ProtoReflect.Descriptor instead.
 func (*BucketLoad) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BucketLoad) GetBucket() *BucketSize {
@@ -1457,7 +1529,7 @@ type CellContents struct {
 
 func (x *CellContents) Reset() {
 	*x = CellContents{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1541,7 @@ func (x *CellContents) String() string {
 func (*CellContents) ProtoMessage() {}
 
 func (x *CellContents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1554,7 @@ func (x *CellContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellContents.ProtoReflect.Descriptor instead.
 func (*CellContents) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CellContents) GetBucketCount() int64 {
@@ -1593,7 +1665,7 @@ type BucketSize struct {
 
 func (x *BucketSize) Reset() {
 	*x = BucketSize{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1677,7 @@ func (x *BucketSize) String() string {
 func (*BucketSize) ProtoMessage() {}
 
 func (x *BucketSize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1690,7 @@ func (x *BucketSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSize.ProtoReflect.Descriptor instead.
 func (*BucketSize) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BucketSize) GetRoutingKey() []byte {
@@ -1674,12 +1746,17 @@ var File_internal_base_peerpb_cell_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/cell.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a(internal/base/peerpb/release_limit.proto\"\xe8\x01\n" +
+	"\x1finternal/base/peerpb/cell.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a(internal/base/peerpb/release_limit.proto\"\xb3\x02\n" +
 	"\fCellSettings\x120\n" +
 	"\x14garbage_grace_period\x18\x01 \x01(\x03R\x12garbageGracePeriod\x12=\n" +
 	"\tretention\x18\x02 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x124\n" +
 	"\x16incarnation_start_time\x18= \x01(\x03R\x14incarnationStartTime\x12+\n" +
-	"\x11dated_incarnation\x18> \x01(\x04R\x10datedIncarnationJ\x04\b<\x10=\"\xfe\x02\n" +
+	"\x11dated_incarnation\x18> \x01(\x04R\x10datedIncarnation\x12I\n" +
+	"\x0ffence_proposals\x18? \x03(\v2 .cellindex.peer.v1.FenceProposalR\x0efenceProposalsJ\x04\b<\x10=\"x\n" +
+	"\rFenceProposal\x121\n" +
+	"\x14previous_incarnation\x18\x01 \x01(\x04R\x13previousIncarnation\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"\xfe\x02\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x127\n" +
 	"\arecords\x18\x02 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\x12;\n" +
@@ -1846,75 +1923,77 @@ func file_internal_base_peerpb_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_base_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_base_peerpb_cell_proto_goTypes = []any{
 	(OutgoingMove_Phase)(0),         // 0: cellindex.peer.v1.OutgoingMove.Phase
 	(*CellSettings)(nil),            // 1: cellindex.peer.v1.CellSettings
-	(*Ownership)(nil),               // 2: cellindex.peer.v1.Ownership
-	(*Dispute)(nil),                 // 3: cellindex.peer.v1.Dispute
-	(*CopyVersion)(nil),             // 4: cellindex.peer.v1.CopyVersion
-	(*SpanRecord)(nil),              // 5: cellindex.peer.v1.SpanRecord
-	(*Move)(nil),                    // 6: cellindex.peer.v1.Move
-	(*OutgoingMove)(nil),            // 7: cellindex.peer.v1.OutgoingMove
-	(*CanceledMove)(nil),            // 8: cellindex.peer.v1.CanceledMove
-	(*MoveProgress)(nil),            // 9: cellindex.peer.v1.MoveProgress
-	(*MoveReceipt)(nil),             // 10: cellindex.peer.v1.MoveReceipt
-	(*Handoff)(nil),                 // 11: cellindex.peer.v1.Handoff
-	(*CellReport)(nil),              // 12: cellindex.peer.v1.CellReport
-	(*BackupEnd)(nil),               // 13: cellindex.peer.v1.BackupEnd
-	(*CellCounters)(nil),            // 14: cellindex.peer.v1.CellCounters
-	(*CellLoad)(nil),                // 15: cellindex.peer.v1.CellLoad
-	(*BucketLoad)(nil),              // 16: cellindex.peer.v1.BucketLoad
-	(*CellContents)(nil),            // 17: cellindex.peer.v1.CellContents
-	(*BucketSize)(nil),              // 18: cellindex.peer.v1.BucketSize
-	(*v1.RetentionSettings)(nil),    // 19: cellindex.v1.RetentionSettings
-	(*v1.Span)(nil),                 // 20: cellindex.v1.Span
-	(*v1.Route)(nil),                // 21: cellindex.v1.Route
-	(*v1.CellBackupStatus)(nil),     // 22: cellindex.v1.CellBackupStatus
-	(*v1.RestoreBucketRequest)(nil), // 23: cellindex.v1.RestoreBucketRequest
-	(*ReleaseLimitStatus)(nil),      // 24: cellindex.peer.v1.ReleaseLimitStatus
+	(*FenceProposal)(nil),           // 2: cellindex.peer.v1.FenceProposal
+	(*Ownership)(nil),               // 3: cellindex.peer.v1.Ownership
+	(*Dispute)(nil),                 // 4: cellindex.peer.v1.Dispute
+	(*CopyVersion)(nil),             // 5: cellindex.peer.v1.CopyVersion
+	(*SpanRecord)(nil),              // 6: cellindex.peer.v1.SpanRecord
+	(*Move)(nil),                    // 7: cellindex.peer.v1.Move
+	(*OutgoingMove)(nil),            // 8: cellindex.peer.v1.OutgoingMove
+	(*CanceledMove)(nil),            // 9: cellindex.peer.v1.CanceledMove
+	(*MoveProgress)(nil),            // 10: cellindex.peer.v1.MoveProgress
+	(*MoveReceipt)(nil),             // 11: cellindex.peer.v1.MoveReceipt
+	(*Handoff)(nil),                 // 12: cellindex.peer.v1.Handoff
+	(*CellReport)(nil),              // 13: cellindex.peer.v1.CellReport
+	(*BackupEnd)(nil),               // 14: cellindex.peer.v1.BackupEnd
+	(*CellCounters)(nil),            // 15: cellindex.peer.v1.CellCounters
+	(*CellLoad)(nil),                // 16: cellindex.peer.v1.CellLoad
+	(*BucketLoad)(nil),              // 17: cellindex.peer.v1.BucketLoad
+	(*CellContents)(nil),            // 18: cellindex.peer.v1.CellContents
+	(*BucketSize)(nil),              // 19: cellindex.peer.v1.BucketSize
+	(*v1.RetentionSettings)(nil),    // 20: cellindex.v1.RetentionSettings
+	(*v1.Span)(nil),                 // 21: cellindex.v1.Span
+	(*v1.Route)(nil),                // 22: cellindex.v1.Route
+	(*v1.CellBackupStatus)(nil),     // 23: cellindex.v1.CellBackupStatus
+	(*v1.RestoreBucketRequest)(nil), // 24: cellindex.v1.RestoreBucketRequest
+	(*ReleaseLimitStatus)(nil),      // 25: cellindex.peer.v1.ReleaseLimitStatus
 }
 var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
-	19, // 0: cellindex.peer.v1.CellSettings.retention:type_name -> cellindex.v1.RetentionSettings
-	5,  // 1: cellindex.peer.v1.Ownership.records:type_name -> cellindex.peer.v1.SpanRecord
-	7,  // 2: cellindex.peer.v1.Ownership.outgoing:type_name -> cellindex.peer.v1.OutgoingMove
-	6,  // 3: cellindex.peer.v1.Ownership.incoming:type_name -> cellindex.peer.v1.Move
-	8,  // 4: cellindex.peer.v1.Ownership.canceled:type_name -> cellindex.peer.v1.CanceledMove
-	3,  // 5: cellindex.peer.v1.Ownership.disputes:type_name -> cellindex.peer.v1.Dispute
-	19, // 6: cellindex.peer.v1.Ownership.retention:type_name -> cellindex.v1.RetentionSettings
-	5,  // 7: cellindex.peer.v1.Dispute.record:type_name -> cellindex.peer.v1.SpanRecord
-	4,  // 8: cellindex.peer.v1.Dispute.version:type_name -> cellindex.peer.v1.CopyVersion
-	20, // 9: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
-	20, // 10: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
-	6,  // 11: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
-	0,  // 12: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	9,  // 13: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
-	5,  // 14: cellindex.peer.v1.MoveReceipt.records:type_name -> cellindex.peer.v1.SpanRecord
-	5,  // 15: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
-	21, // 16: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
-	21, // 17: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
-	7,  // 18: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
-	6,  // 19: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
-	14, // 20: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
-	15, // 21: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
-	17, // 22: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
-	3,  // 23: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
-	19, // 24: cellindex.peer.v1.CellReport.retention:type_name -> cellindex.v1.RetentionSettings
-	22, // 25: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
-	23, // 26: cellindex.peer.v1.CellReport.stopped_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	13, // 27: cellindex.peer.v1.CellReport.backup_end:type_name -> cellindex.peer.v1.BackupEnd
-	24, // 28: cellindex.peer.v1.CellReport.release_limit:type_name -> cellindex.peer.v1.ReleaseLimitStatus
-	16, // 29: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
-	18, // 30: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
-	18, // 31: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	21, // 32: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
-	18, // 33: cellindex.peer.v1.CellContents.partitions:type_name -> cellindex.peer.v1.BucketSize
-	18, // 34: cellindex.peer.v1.CellContents.stopped_standby_source:type_name -> cellindex.peer.v1.BucketSize
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	20, // 0: cellindex.peer.v1.CellSettings.retention:type_name -> cellindex.v1.RetentionSettings
+	2,  // 1: cellindex.peer.v1.CellSettings.fence_proposals:type_name -> cellindex.peer.v1.FenceProposal
+	6,  // 2: cellindex.peer.v1.Ownership.records:type_name -> cellindex.peer.v1.SpanRecord
+	8,  // 3: cellindex.peer.v1.Ownership.outgoing:type_name -> cellindex.peer.v1.OutgoingMove
+	7,  // 4: cellindex.peer.v1.Ownership.incoming:type_name -> cellindex.peer.v1.Move
+	9,  // 5: cellindex.peer.v1.Ownership.canceled:type_name -> cellindex.peer.v1.CanceledMove
+	4,  // 6: cellindex.peer.v1.Ownership.disputes:type_name -> cellindex.peer.v1.Dispute
+	20, // 7: cellindex.peer.v1.Ownership.retention:type_name -> cellindex.v1.RetentionSettings
+	6,  // 8: cellindex.peer.v1.Dispute.record:type_name -> cellindex.peer.v1.SpanRecord
+	5,  // 9: cellindex.peer.v1.Dispute.version:type_name -> cellindex.peer.v1.CopyVersion
+	21, // 10: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
+	21, // 11: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
+	7,  // 12: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
+	0,  // 13: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
+	10, // 14: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
+	6,  // 15: cellindex.peer.v1.MoveReceipt.records:type_name -> cellindex.peer.v1.SpanRecord
+	6,  // 16: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
+	22, // 17: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
+	22, // 18: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
+	8,  // 19: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
+	7,  // 20: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
+	15, // 21: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
+	16, // 22: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
+	18, // 23: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
+	4,  // 24: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
+	20, // 25: cellindex.peer.v1.CellReport.retention:type_name -> cellindex.v1.RetentionSettings
+	23, // 26: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
+	24, // 27: cellindex.peer.v1.CellReport.stopped_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	14, // 28: cellindex.peer.v1.CellReport.backup_end:type_name -> cellindex.peer.v1.BackupEnd
+	25, // 29: cellindex.peer.v1.CellReport.release_limit:type_name -> cellindex.peer.v1.ReleaseLimitStatus
+	17, // 30: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
+	19, // 31: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
+	19, // 32: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
+	22, // 33: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
+	19, // 34: cellindex.peer.v1.CellContents.partitions:type_name -> cellindex.peer.v1.BucketSize
+	19, // 35: cellindex.peer.v1.CellContents.stopped_standby_source:type_name -> cellindex.peer.v1.BucketSize
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_cell_proto_init() }
@@ -1929,7 +2008,7 @@ func file_internal_base_peerpb_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_cell_proto_rawDesc), len(file_internal_base_peerpb_cell_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

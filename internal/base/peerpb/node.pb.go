@@ -1236,8 +1236,10 @@ type Fence struct {
 	// Set by the recovery that most nodes have stored this fence for, once it has given up without starting the
 	// incarnation. It is the highest earlier fence whose incarnation can have run, or 0.
 	LastUsedIncarnation *uint64 `protobuf:"varint,8,opt,name=last_used_incarnation,json=lastUsedIncarnation,proto3,oneof" json:"last_used_incarnation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The latest fences of the cell, this one included, in ascending order. Protocol version 5 adds none.
+	Proposals     []*FenceProposal `protobuf:"bytes,9,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
@@ -1303,6 +1305,13 @@ func (x *Fence) GetLastUsedIncarnation() uint64 {
 		return *x.LastUsedIncarnation
 	}
 	return 0
+}
+
+func (x *Fence) GetProposals() []*FenceProposal {
+	if x != nil {
+		return x.Proposals
+	}
+	return nil
 }
 
 // SpanClaims lists the keys that an incarnation can serve or dispute without the routing map naming its cell.
@@ -2504,13 +2513,14 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"unresolved\x18\x03 \x01(\bR\n" +
 	"unresolved\"S\n" +
 	"\x16PushRoutingMapResponse\x129\n" +
-	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\xe8\x01\n" +
+	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\xa8\x02\n" +
 	"\x05Fence\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x125\n" +
 	"\x06claims\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.SpanClaimsR\x06claims\x127\n" +
-	"\x15last_used_incarnation\x18\b \x01(\x04H\x00R\x13lastUsedIncarnation\x88\x01\x01B\x18\n" +
+	"\x15last_used_incarnation\x18\b \x01(\x04H\x00R\x13lastUsedIncarnation\x88\x01\x01\x12>\n" +
+	"\tproposals\x18\t \x03(\v2 .cellindex.peer.v1.FenceProposalR\tproposalsB\x18\n" +
 	"\x16_last_used_incarnationJ\x04\b\x05\x10\b\"Y\n" +
 	"\n" +
 	"SpanClaims\x12(\n" +
@@ -2640,13 +2650,14 @@ var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(*v1.RestoreBucketRequest)(nil),              // 42: cellindex.v1.RestoreBucketRequest
 	(*ReplicaStatus)(nil),                        // 43: cellindex.peer.v1.ReplicaStatus
 	(*CellReport)(nil),                           // 44: cellindex.peer.v1.CellReport
-	(*v1.Span)(nil),                              // 45: cellindex.v1.Span
-	(*CellDescriptor)(nil),                       // 46: cellindex.peer.v1.CellDescriptor
-	(*RestorePoint)(nil),                         // 47: cellindex.peer.v1.RestorePoint
-	(*Permit)(nil),                               // 48: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 49: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 50: cellindex.v1.RoutingMapUpdate
-	(*DigestReport)(nil),                         // 51: cellindex.peer.v1.DigestReport
+	(*FenceProposal)(nil),                        // 45: cellindex.peer.v1.FenceProposal
+	(*v1.Span)(nil),                              // 46: cellindex.v1.Span
+	(*CellDescriptor)(nil),                       // 47: cellindex.peer.v1.CellDescriptor
+	(*RestorePoint)(nil),                         // 48: cellindex.peer.v1.RestorePoint
+	(*Permit)(nil),                               // 49: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 50: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 51: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 52: cellindex.peer.v1.DigestReport
 }
 var file_internal_base_peerpb_node_proto_depIdxs = []int32{
 	38, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
@@ -2672,46 +2683,47 @@ var file_internal_base_peerpb_node_proto_depIdxs = []int32{
 	14, // 20: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
 	38, // 21: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
 	17, // 22: cellindex.peer.v1.Fence.claims:type_name -> cellindex.peer.v1.SpanClaims
-	45, // 23: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
-	16, // 24: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
-	16, // 25: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
-	16, // 26: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
-	38, // 27: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
-	46, // 28: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	47, // 29: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
-	3,  // 30: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	24, // 31: cellindex.peer.v1.ChangeCellRequest.expected_descriptor:type_name -> cellindex.peer.v1.DescriptorVersion
-	33, // 32: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	34, // 33: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	48, // 34: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	35, // 35: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	36, // 36: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	37, // 37: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	47, // 38: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
-	29, // 39: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
-	9,  // 40: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
-	49, // 41: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 42: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	50, // 43: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	19, // 44: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
-	21, // 45: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	5,  // 46: cellindex.peer.v1.NodeService.DeleteInitialPlacement:input_type -> cellindex.peer.v1.DeleteInitialPlacementRequest
-	23, // 47: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	25, // 48: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	26, // 49: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
-	2,  // 50: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	15, // 51: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	20, // 52: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
-	22, // 53: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	6,  // 54: cellindex.peer.v1.NodeService.DeleteInitialPlacement:output_type -> cellindex.peer.v1.DeleteInitialPlacementResponse
-	46, // 55: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	51, // 56: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	27, // 57: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
-	50, // [50:58] is the sub-list for method output_type
-	42, // [42:50] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	45, // 23: cellindex.peer.v1.Fence.proposals:type_name -> cellindex.peer.v1.FenceProposal
+	46, // 24: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
+	16, // 25: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
+	16, // 26: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
+	16, // 27: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
+	38, // 28: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	47, // 29: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	48, // 30: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
+	3,  // 31: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
+	24, // 32: cellindex.peer.v1.ChangeCellRequest.expected_descriptor:type_name -> cellindex.peer.v1.DescriptorVersion
+	33, // 33: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	34, // 34: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	49, // 35: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	35, // 36: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	36, // 37: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	37, // 38: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	48, // 39: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
+	29, // 40: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
+	9,  // 41: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
+	50, // 42: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 43: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	51, // 44: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	19, // 45: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
+	21, // 46: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	5,  // 47: cellindex.peer.v1.NodeService.DeleteInitialPlacement:input_type -> cellindex.peer.v1.DeleteInitialPlacementRequest
+	23, // 48: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	25, // 49: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	26, // 50: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
+	2,  // 51: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	15, // 52: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	20, // 53: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
+	22, // 54: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	6,  // 55: cellindex.peer.v1.NodeService.DeleteInitialPlacement:output_type -> cellindex.peer.v1.DeleteInitialPlacementResponse
+	47, // 56: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	52, // 57: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	27, // 58: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
+	51, // [51:59] is the sub-list for method output_type
+	43, // [43:51] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_node_proto_init() }

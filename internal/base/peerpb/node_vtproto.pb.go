@@ -471,6 +471,13 @@ func (m *Fence) CloneVT() *Fence {
 		tmpVal := *rhs
 		r.LastUsedIncarnation = &tmpVal
 	}
+	if rhs := m.Proposals; rhs != nil {
+		tmpContainer := make([]*FenceProposal, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Proposals = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1532,6 +1539,23 @@ func (this *Fence) EqualVT(that *Fence) bool {
 	}
 	if p, q := this.LastUsedIncarnation, that.LastUsedIncarnation; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
+	}
+	if len(this.Proposals) != len(that.Proposals) {
+		return false
+	}
+	for i, vx := range this.Proposals {
+		vy := that.Proposals[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FenceProposal{}
+			}
+			if q == nil {
+				q = &FenceProposal{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3427,6 +3451,18 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Proposals) > 0 {
+		for iNdEx := len(m.Proposals) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Proposals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if m.LastUsedIncarnation != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LastUsedIncarnation))
 		i--
@@ -4895,6 +4931,12 @@ func (m *Fence) SizeVT() (n int) {
 	}
 	if m.LastUsedIncarnation != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LastUsedIncarnation))
+	}
+	if len(m.Proposals) > 0 {
+		for _, e := range m.Proposals {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8567,6 +8609,40 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LastUsedIncarnation = &v
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Proposals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Proposals = append(m.Proposals, &FenceProposal{})
+			if err := m.Proposals[len(m.Proposals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

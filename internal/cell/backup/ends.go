@@ -39,6 +39,10 @@ func (r *Region) describeEnd(c Chain) End {
 		Snapshot:    c.Snapshot.String(),
 		LastIndex:   c.LastIndex,
 		Incarnation: c.Snapshot.Incarnation,
+		WriterTerm:  c.Snapshot.Volume.Writer.Term,
+	}
+	if len(c.Segments) > 0 {
+		point.WriterTerm = c.Segments[len(c.Segments)-1].Volume.Writer.Term
 	}
 	return End{
 		Point: point, Loss: c.findLoss(), Time: c.getCompleteTime(), cell: c.Cell, mark: c.mark, marks: c.listedMarks,
@@ -105,26 +109,32 @@ func (r *Region) FindLaterEnd(ctx context.Context, id routing.CellID, earlier En
 	return r.describeEnd(newest), err == nil && isLater && !newest.IsBroken(), err
 }
 
+// toRegionTime converts a time of the leader's clock near the end, so that the ends of two cells can be compared.
+func (e End) toRegionTime(leaderTime time.Time) time.Time { return leaderTime.Add(-e.mark.ClockOffset) }
+
 // findLatestEnd returns the element of ends, which is not empty, with the highest getLastKnownTime.
 func findLatestEnd(ends []End) End {
-	return slices.MaxFunc(ends, func(a, b End) int { return a.getLastKnownTime().Compare(b.getLastKnownTime()) })
+	return slices.MaxFunc(ends, func(a, b End) int {
+		return a.toRegionTime(a.getLastKnownTime()).Compare(b.toRegionTime(b.getLastKnownTime()))
+	})
 }
 
 // addEarlyEndLosses sets the Loss of each cell whose backup ends well before the latest of ends, as after
 // failed uploads. A running region has advanced by searchDuration between the first and the last of ends.
 func addEarlyEndLosses(ends []End, settings *cellindexv1.RetentionSettings, searchDuration time.Duration) {
 	latest, maxSpread := findLatestEnd(ends), GetUploadInterval(settings)+MaxShippingDelay+searchDuration
-	latestTime := latest.getLastKnownTime()
+	latestTime := latest.toRegionTime(latest.getLastKnownTime())
 	for i := range ends {
 		end := &ends[i]
-		if end.Point == nil || latestTime.Sub(end.Time) <= maxSpread {
+		endTime := end.toRegionTime(end.Time)
+		if end.Point == nil || latestTime.Sub(endTime) <= maxSpread {
 			continue
 		}
 		if id := routing.CellID(end.Point.CellId); end.Loss == nil || end.Loss.isLastSegment {
 			end.Loss = &Loss{
 				Name: formatLossName(id, end.Point.LastIndex),
 				Description: fmt.Sprintf("%v loses any writes after %s, where its backup ends, while %v reaches %s",
-					id, FormatTime(end.Time), latest.cell, FormatTime(latestTime)),
+					id, FormatTime(endTime), latest.cell, FormatTime(latestTime)),
 			}
 		}
 	}

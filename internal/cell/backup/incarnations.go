@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -63,12 +64,18 @@ func beginsAfter(starts []IncarnationStart, incarnation uint64, instant WallTime
 	})
 }
 
-// IsContradictedBy reports whether committed dates the incarnation of s differently. A region begins each
-// incarnation once, so s is then from a copy of the region.
-func (s IncarnationStart) IsContradictedBy(committed []IncarnationStart) bool {
-	return !s.IsUndated && slices.ContainsFunc(committed, func(own IncarnationStart) bool {
+// IsContradictedBy reports whether s is from a copy of the region. The region itself begins each incarnation once,
+// at the time in committed, and only after it has proposed its fence.
+func (s IncarnationStart) IsContradictedBy(committed []IncarnationStart, proposals []*peerpb.FenceProposal) bool {
+	hasOtherTime := func(own IncarnationStart) bool {
 		return own.Incarnation == s.Incarnation && !own.IsUndated && own.Time != s.Time
-	})
+	}
+	isProposedLater := func(own *peerpb.FenceProposal) bool {
+		return own.PreviousIncarnation < s.Incarnation && s.Incarnation <= own.Incarnation &&
+			s.Time < WallTime(own.Time)
+	}
+	return !s.IsUndated && !slices.Contains(committed, s) &&
+		(slices.ContainsFunc(committed, hasOtherTime) || slices.ContainsFunc(proposals, isProposedLater))
 }
 
 // deleteForeignStarts deletes the starts of the incarnations after each cell's newest snapshot.

@@ -35,6 +35,18 @@ func (e End) FindRelease(state kv.Batch) error {
 	return nil
 }
 
+// FindReleaseAfter is FindRelease for the state of a replica of incarnation. e may be zero.
+func (e End) FindReleaseAfter(incarnation uint64, state kv.Batch) error {
+	last, err := cell.ParseLastEntryTime(state)
+	for _, m := range e.marks {
+		if err == nil && m.Incarnation == incarnation && m.hasReleasedAfter(incarnation, last) {
+			return fmt.Errorf("the backup shows that the cell has released its garbage until %s, after the state",
+				FormatTime(m.ReleasedTime.ToTime()))
+		}
+	}
+	return nil
+}
+
 // RestoredCell is one cell of a restore of a region.
 type RestoredCell struct {
 	End

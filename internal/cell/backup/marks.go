@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -25,15 +26,26 @@ type Mark struct {
 	ReleasedTime     WallTime
 	// MapVersion is that of a routing map which the control cell has had MaxShippingDelay to upload.
 	MapVersion routing.Version
+	// ClockOffset is how far Time is ahead of the clocks of most failure domains. It is 0 before protocol version 6,
+	// and for a correct clock.
+	ClockOffset time.Duration
 }
 
 func (m Mark) String() string {
-	return fmt.Sprintf("%v-%d-%d-%d-%v", m.Position, m.Time, m.releasedCellTime, m.ReleasedTime, m.MapVersion)
+	text := fmt.Sprintf("%v-%d-%d-%d-%v", m.Position, m.Time, m.releasedCellTime, m.ReleasedTime, m.MapVersion)
+	if m.ClockOffset == 0 {
+		return text
+	}
+	return fmt.Sprintf("%s-%d", text, m.ClockOffset)
 }
 
 func parseMark(text string) (m Mark, err error) {
-	_, err = fmt.Sscanf(text, "%d-%d-%d-%d-%d-%d.%d", &m.Incarnation, &m.Index, &m.Time,
+	fields := strings.NewReader(text)
+	_, err = fmt.Fscanf(fields, "%d-%d-%d-%d-%d-%d.%d", &m.Incarnation, &m.Index, &m.Time,
 		&m.releasedCellTime, &m.ReleasedTime, &m.MapVersion.ControlEpoch, &m.MapVersion.Sequence)
+	if err == nil && fields.Len() > 0 {
+		_, err = fmt.Fscanf(fields, "-%d", &m.ClockOffset)
+	}
 	return m, err
 }
 

@@ -15,7 +15,11 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/peer"
 )
+
+// maxProposalCount bounds peerpb.Fence.Proposals.
+const maxProposalCount = 8
 
 // OutdatedPlanError reports that the cell has changed between its inspection and its fence. That fence has stopped
 // the changes, so a repetition can succeed.
@@ -49,6 +53,12 @@ func (p *Restart) Fence(ctx context.Context) error {
 		return err
 	}
 	r, s, id, incarnation := p.region, p.inventory, p.inventory.cell, p.Summary.Incarnation
+	p.wallClock = peer.CorrectClock(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), r.WallClock)
+	earlier := s.fence.GetProposals()
+	p.proposals = append(slices.Clone(earlier[max(len(earlier)+1-maxProposalCount, 0):]), &peerpb.FenceProposal{
+		PreviousIncarnation: s.findPreviousIncarnation(p.state), Incarnation: incarnation,
+		Time: p.wallClock().UnixNano(),
+	})
 	// The checks before the fence leave the result of a concurrent recovery running.
 	if err := r.checkUnchanged(ctx, s); err != nil {
 		return err
@@ -58,7 +68,7 @@ func (p *Restart) Fence(ctx context.Context) error {
 			"repeat the command, unless another recovery has succeeded", id, actual, s.fence.GetIncarnation())
 	}
 	claims := p.ownership.State.ListUnroutedClaims(r.Map.Routes(), r.Fences.GetKnownClaims(id))
-	proposed := &peerpb.Fence{CellId: uint32(id), Incarnation: incarnation}
+	proposed := &peerpb.Fence{CellId: uint32(id), Incarnation: incarnation, Proposals: p.proposals}
 	mapVersions := r.Fences.Raise(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), proposed, claims...)
 	if 2*len(mapVersions) <= r.Map.NodeCount() {
 		return grpcstatus.Errorf(codes.Aborted,

@@ -69,7 +69,7 @@ func (p *Restart) archiveReplicas(ctx context.Context, request *cellindexv1.Reco
 		return nil, fmt.Errorf("the replicas of %s are archived, so recover it from one of them: %s",
 			id, grpcstatus.Convert(err).Message())
 	}
-	final.Summary.Incarnation = p.Summary.Incarnation
+	final.Summary.Incarnation, final.wallClock, final.proposals = p.Summary.Incarnation, p.wallClock, p.proposals
 	return final, nil
 }
 

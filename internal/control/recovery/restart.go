@@ -26,12 +26,12 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
+	cellbackup "github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/cell/locationcheck"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control/backup"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/fence"
-	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -58,6 +58,11 @@ type Restart struct {
 	ownership     ownership.Recovery
 	undatedCopies routing.SpanSet
 	verdict       locationcheck.Verdict
+	// backupEnd is zero unless the source is a replica, and the backup is readable.
+	backupEnd cellbackup.End
+	// Fence sets these. wallClock is corrected by the other nodes.
+	wallClock func() time.Time
+	proposals []*peerpb.FenceProposal
 }
 
 // PlanRestart changes nothing.
@@ -78,8 +83,8 @@ func (r Region) planFrom(ctx context.Context, inventory cellInventory, source So
 	if err := p.correctOwnership(ctx); err != nil {
 		return nil, err
 	}
-	p.checkLocations(ctx, 0)
 	p.compareWithBackup(ctx)
+	p.checkLocations(ctx, 0)
 	p.Summary.NeedsOwnerConfirmation = p.findNewestRetention().GetHandovers().GetEpoch() != 0
 	return p, nil
 }
@@ -116,9 +121,13 @@ func (s cellInventory) chooseIncarnation(state sourceState, mapVersion routing.V
 	if next := mapVersion.Next(); state.replica == nil {
 		minimum = (next.ControlEpoch*versionsPerEpoch + next.Sequence) * incarnationsPerVersion
 	}
-	previous := max(s.findNewestDescriptor().GetIncarnation(), s.fence.GetIncarnation(),
+	return cell.AlignIncarnation(minimum, s.findPreviousIncarnation(state))
+}
+
+// findPreviousIncarnation returns the highest known one, even if it has never started.
+func (s cellInventory) findPreviousIncarnation(state sourceState) uint64 {
+	return max(s.findNewestDescriptor().GetIncarnation(), s.fence.GetIncarnation(),
 		uint64(state.Incarnation), cell.FirstIncarnation)
-	return cell.AlignIncarnation(minimum, previous)
 }
 
 // checkLocations sets the verdict. It is final only if storedFence is the incarnation of the plan.
@@ -130,11 +139,15 @@ func (p *Restart) checkLocations(ctx context.Context, storedFence uint64) {
 	if source := p.state.replica; source != nil && source.UncommittedWrites != nil {
 		state.UncommittedTerm = source.LastTerm
 	}
-	p.verdict = locationcheck.Check(state,
-		locationcheck.Evidence{
-			Limit:         locationcheck.FetchLimit(ctx, p.region.Pool, p.region.Map, p.inventory.cell, storedFence),
-			UndatedCopies: p.undatedCopies, Release: p.state.release,
-		})
+	evidence := locationcheck.Evidence{
+		Limit:         locationcheck.FetchLimit(ctx, p.region.Pool, p.region.Map, p.inventory.cell, storedFence),
+		UndatedCopies: p.undatedCopies, Release: p.state.release,
+	}
+	// A mark only bounds the releases, so it does not refute a proof.
+	if p.verdict = locationcheck.Check(state, evidence); p.verdict.Level == locationcheck.Unverified {
+		evidence.Release = p.backupEnd.FindReleaseAfter(state.Incarnation, state.CommittedWrites)
+		p.verdict = locationcheck.Check(state, evidence)
+	}
 	p.Summary.FreedLocationRisk, p.Summary.UnverifiedLocationRisk = "", p.verdict.Reason
 	if p.verdict.Level == locationcheck.Freed {
 		p.Summary.FreedLocationRisk, p.Summary.UnverifiedLocationRisk = p.verdict.Reason, ""
@@ -155,11 +168,10 @@ func (p *Restart) Start(ctx context.Context, startReplicas func(context.Context,
 		return p.abandonFence(ctx,
 			grpcstatus.Errorf(codes.Aborted, "%s is fenced, so repeat the command: %v", p.inventory.cell, err))
 	}
-	r := p.region
-	wallClock := peer.CorrectClock(ctx, r.Pool, r.Map.RegionID(), p.inventory.listReachableNodes(), r.WallClock)
+	startTime := max(p.wallClock().UnixNano(), p.proposals[len(p.proposals)-1].Time)
 	effects, err := InitialState{
 		SourceEffects: p.state.effects, Ownership: p.ownership, Retention: p.findNewestRetention(), Verdict: p.verdict,
-		Incarnation: p.Summary.Incarnation, StartTime: wallClock().UnixNano(),
+		Incarnation: p.Summary.Incarnation, StartTime: startTime, FenceProposals: p.proposals,
 		AcceptsFreedLocations: p.source.GetAcceptFreedLocations(),
 	}.Encode()
 	if err == nil {
@@ -169,12 +181,15 @@ func (p *Restart) Start(ctx context.Context, startReplicas func(context.Context,
 	return err
 }
 
+func (p *Restart) findNewestRetention() *cellindexv1.RetentionSettings {
+	return p.region.findNewestRetention(p.inventory)
+}
+
 // findNewestRetention returns nil if the settings were never changed. A command can have
 // reached only the recovered cell, so each readable copy of it counts.
-func (p *Restart) findNewestRetention() *cellindexv1.RetentionSettings {
-	r := p.region
+func (r Region) findNewestRetention(s cellInventory) *cellindexv1.RetentionSettings {
 	state := peerpb.ReadSettings(r.Map.ControlBackup())
-	for _, inspected := range p.inventory.copies {
+	for _, inspected := range s.copies {
 		if settings, err := cell.ParseSettings(inspected.State); err == nil {
 			state.Retention = cell.MergeRetention(state.Retention, settings.Retention)
 		}
@@ -195,13 +210,16 @@ type InitialState struct {
 	// StartTime is the Unix time in nanoseconds before which Incarnation serves no call. Both are 0 in a new region.
 	Incarnation uint64
 	StartTime   int64
+	// FenceProposals are those of the fence of Incarnation.
+	FenceProposals []*peerpb.FenceProposal
 }
 
 // Encode returns the first effects of the incarnation.
 func (s InitialState) Encode() (kv.Batch, error) {
 	effects, err := cell.RecoveryEffects(s.Ownership)
 	if s.Retention != nil {
-		err = errors.Join(err, cell.WriteRecoveredRetention(&effects, s.Retention, s.Incarnation, s.StartTime))
+		err = errors.Join(err,
+			cell.WriteRecoveredRetention(&effects, s.Retention, s.Incarnation, s.StartTime, s.FenceProposals...))
 	}
 	err = errors.Join(err, s.Verdict.AppendProof(&effects, s.AcceptsFreedLocations))
 	return slices.Concat(s.SourceEffects, effects), err

@@ -77,7 +77,7 @@ func (request replicaSource) readState(
 	}
 	writes := source.UncommittedWrites
 	if writes != nil && request.UncommittedAction == cellindexv1.UncommittedWrites_DISCARD {
-		if source, err = r.discardUncommitted(ctx, s.cell, source); err != nil {
+		if source, err = r.discardUncommitted(ctx, s, source); err != nil {
 			return state, err
 		}
 	}
@@ -166,9 +166,7 @@ func (e EmptySource) checkConfirmation(summary *cellindexv1.CellRecoveryPlan) er
 // checkNoLaterReplica refuses while a replica that reaches end is readable, or may be once it has started.
 func (s cellInventory) checkNoLaterReplica(end *peerpb.RestorePoint) error {
 	for _, c := range s.copies {
-		reachesEnd := cmp.Or(cmp.Compare(c.Manifest.Cell.GetIncarnation(), end.Incarnation),
-			cmp.Compare(c.LastIndex, end.LastIndex)) >= 0
-		if c.LastIndex > 0 && (reachesEnd || s.hasIntactMajority()) {
+		if c.LastIndex > 0 && (c.reachesEnd(end) || s.hasIntactMajority()) {
 			return newRefusal("%s has a readable replica on %s, which 'cellindex cell recover' can keep",
 				s.cell, c.node.Name)
 		}

@@ -33,19 +33,23 @@ func CheckUncommittedAction(writes *cellindexv1.UncommittedWrites, action cellin
 		"which can commit a write that has failed, or --discard-uncommitted, which can lose an acknowledged one")
 }
 
-// discardUncommitted inspects source again, without the entries above its commit index.
-func (r Region) discardUncommitted(ctx context.Context, id routing.CellID, source replicaCopy) (replicaCopy, error) {
+// discardUncommitted inspects source again, without the entries that are not known to be committed.
+func (r Region) discardUncommitted(ctx context.Context, s cellInventory, source replicaCopy) (replicaCopy, error) {
 	inspect := peerpb.HostServiceClient.InspectReplicas
 	if source.Archive != "" {
 		inspect = peerpb.HostServiceClient.InspectArchives
 	}
-	termStarts := append(slices.Clip(source.termStarts), NewTruncation(source.ReplicaInspection))
-	response := r.callInspectors(ctx, id, []routing.Node{source.node}, inspect, termStarts)[source.node.Name]
+	end, _ := r.findBackupEnd(ctx, s) // The plan reports an unreadable backup.
+	truncation, lastIndex := NewTruncation(source.ReplicaInspection), source.findLastCommittedIndex(end.Point)
+	truncation.FirstIndex = lastIndex + 1
+	termStarts := append(slices.Clip(source.termStarts), truncation)
+	response := r.callInspectors(ctx, s.cell, []routing.Node{source.node}, inspect, termStarts)[source.node.Name]
 	for _, inspection := range response.GetReplicas() {
-		if inspection.Sequence == source.Sequence && inspection.LastIndex == source.CommitIndex {
+		if inspection.Sequence == source.Sequence && inspection.LastIndex == lastIndex {
+			inspection.UncommittedWrites = nil
 			return replicaCopy{inspection, source.node, termStarts}, nil
 		}
 	}
 	return source, fmt.Errorf("the replica of %s on %s has changed since it was inspected: repeat the command",
-		id, source.node.Name)
+		s.cell, source.node.Name)
 }

@@ -85,6 +85,22 @@ func (c *PeerClocks) GetReachedTime() time.Time {
 	return time.Time{}
 }
 
+// FindMedianTime returns own, the time of the local clock, unless more than half of the domains lie on one side of it.
+func (c *PeerClocks) FindMedianTime(own time.Time) time.Time {
+	times := []time.Time{own.Round(0)}
+	for _, sample := range c.loadSamples().sorted {
+		times = append(times, sample.estimateTime().Round(0))
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	if lower := times[(len(times)-1)/2]; lower.After(own) {
+		return lower
+	}
+	if upper := times[len(times)/2]; upper.Before(own) {
+		return upper
+	}
+	return own
+}
+
 // FindLatestTime implements cell.PeerClocks.
 func (c *PeerClocks) FindLatestTime(excludedNodes []string) (_ time.Time, isKnown bool) {
 	samples := c.loadSamples()

@@ -92,12 +92,15 @@ func ReadJournal(fs vfs.FS, path string) *raftlog.Journal {
 }
 
 // CompleteLog copies what journal holds for the closed log to its directory, so that the directory can move.
-// Unless it fails, the log no longer depends on journal. A damaged log stays damaged, and is no error.
-func (d Directory) CompleteLog(journal *raftlog.Journal, logger *slog.Logger) error {
+// If that fails, journal keeps it for completeArchives. A damaged log stays damaged.
+func (d Directory) CompleteLog(journal *raftlog.Journal, logger *slog.Logger) {
 	if !journal.HasStream(d.joinPath(logName)) {
-		return nil
+		return
 	}
-	return d.saveJournalIfFailed(journal, d.reopenLog(journal), logger)
+	if err := d.saveJournalIfFailed(journal, d.reopenLog(journal), logger); err != nil {
+		logger.Error("the archived replica is incomplete without the node's journal", "path", d.Path, "error", err)
+		journal.PinStream(d.joinPath(logName))
+	}
 }
 
 // saveJournalIfFailed stores journal with the log if a later attempt may not fail with openErr.

@@ -209,9 +209,7 @@ func (r *hostedReplica) removeDirectory(outcome disposition) error {
 	defer r.manifestSlot.Release(1)
 	directory := r.host.config.Directory
 	if outcome == archiveDirectory || r.getManifest().Suspicion.GetConflicting() {
-		if err := r.getDirectory().CompleteLog(r.host.config.Journal, r.logger); err != nil {
-			return err
-		}
+		r.getDirectory().CompleteLog(r.host.config.Journal, r.logger)
 		path, err := directory.ArchiveReplica(r.name)
 		if err != nil {
 			return err

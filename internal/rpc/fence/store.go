@@ -136,8 +136,19 @@ func mergeFence(known, received *peerpb.Fence) *peerpb.Fence {
 	case received.Incarnation == known.Incarnation:
 		merged.Claims = mergeClaims(known.Claims, received.Claims)
 		merged.LastUsedIncarnation = cmp.Or(merged.LastUsedIncarnation, received.CloneVT().LastUsedIncarnation)
+		if getProposalTime(received) < getProposalTime(known) {
+			merged.Proposals = received.CloneVT().Proposals // Either of two concurrent recoveries can have succeeded.
+		}
 	}
 	return merged
+}
+
+// getProposalTime returns 0 if it is unknown.
+func getProposalTime(fence *peerpb.Fence) int64 {
+	if len(fence.Proposals) == 0 {
+		return 0
+	}
+	return fence.Proposals[len(fence.Proposals)-1].Time
 }
 
 // withFences returns t itself if no fence changes.
@@ -161,7 +172,7 @@ func (t *table) withFences(fences []*peerpb.Fence) *table {
 	return next
 }
 
-// hashFence omits the nonce and LastUsedIncarnation, on which nodes need not agree.
+// hashFence omits the nonce, LastUsedIncarnation and Proposals, on which nodes need not agree.
 func hashFence(fence *peerpb.Fence) uint64 {
 	hashed := &peerpb.Fence{CellId: fence.CellId, Incarnation: fence.Incarnation, Claims: fence.Claims}
 	encoded, _ := hashed.MarshalVT() // It fails for no message of this type.

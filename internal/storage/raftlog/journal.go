@@ -59,6 +59,8 @@ type Journal struct {
 	mu       sync.Mutex
 	isLoaded bool
 	streams  map[uint64]*stream
+	// pinnedNames lists the logs that PinStream has received while the journal was not loaded.
+	pinnedNames []string
 	// snapshotQueue lists the streams whose snapshot entry is due.
 	snapshotQueue []*stream
 	writers       []JournalWriter
@@ -85,6 +87,8 @@ type stream struct {
 	operations []byte
 	// isOpen is true while a Log uses the stream.
 	isOpen bool
+	// isPinned is true if the stream stays, although no log has its name.
+	isPinned bool
 	// isDurable is true once the journal's files are known to have the stream.
 	isDurable bool
 	// canReopen is true until a Log of this process has used the stream. After that, the journal's files can

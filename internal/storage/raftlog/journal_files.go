@@ -96,6 +96,9 @@ func (j *Journal) loadIfNeeded() error {
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	for _, name := range j.pinnedNames {
+		pinStreams(streams, name)
+	}
 	maps.Copy(j.streams, streams)
 	j.isLoaded = true
 	return nil
@@ -110,7 +113,8 @@ func (j *Journal) loadOrDiscard() error {
 	directories, err := j.config.ListLogs()
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if err != nil || slices.ContainsFunc(directories, func(path string) bool { return !j.hasStreamLocked(path) }) {
+	if err != nil || len(j.pinnedNames) > 0 ||
+		slices.ContainsFunc(directories, func(path string) bool { return !j.hasStreamLocked(path) }) {
 		return errors.Join(loadErr, err)
 	}
 	j.isLoaded = true
@@ -294,7 +298,7 @@ func (j *Journal) removeOrphanedStreams() {
 	var closed []*stream
 	j.mu.Lock()
 	for _, listed := range j.streams {
-		if !listed.isOpen {
+		if !listed.isOpen && !listed.isPinned {
 			closed = append(closed, listed)
 		}
 	}

@@ -32,6 +32,27 @@ func (j *Journal) SaveTo(directory string) error {
 	return cmp.Or(err, atomicfile.SyncDirectory(fs, directory))
 }
 
+// PinStream keeps what j holds for the closed log in directory until j is closed, so that the log can move although
+// SaveTo has failed. It performs no I/O. The next process must complete that log before it changes the journal.
+func (j *Journal) PinStream(directory string) {
+	name := j.getStreamName(directory)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	pinStreams(j.streams, name)
+	if !j.isLoaded {
+		j.pinnedNames = append(j.pinnedNames, name)
+	}
+}
+
+// pinStreams renames the streams of a log, because a later log can get its name.
+func pinStreams(streams map[uint64]*stream, name string) {
+	for _, listed := range streams {
+		if listed.name == name {
+			listed.name, listed.isPinned = name+".pinned", true
+		}
+	}
+}
+
 // copyStreamsTo creates a log at path that has all streams.
 func (j *Journal) copyStreamsTo(path string) error {
 	j.loadSlot <- struct{}{} // A rebuild, which deletes the latest version, must load it first.

@@ -67,6 +67,7 @@ func createLogWithSizes(t *testing.T, sizes []int) (_ *vfs.MemFS, entries [][]by
 		entries = append(entries, bytes.Repeat([]byte{byte(i + 1), 0, 0xff}, size)[:size])
 		previous := log.active.extent
 		log.Append(nil, []*raftpb.Entry{{Index: new(uint64(i + 1)), Data: entries[i]}})
+		require.False(t, log.isLastRecord(log.active), "a rotation would prove the record synced")
 		require.NoError(t, log.Sync())
 		last = findLastWrite(log, previous)
 	}
@@ -90,7 +91,7 @@ func TestLastRecordSurvivesAPowerLossAndDamageToAnyOneBlock(t *testing.T) {
 	const exactSize = blockSize - recordHeaderSize - 6 // Its operation ends with the block.
 	for _, sizes := range [][]int{
 		{100}, {100, 100, 100, 100}, {exactSize}, {100, 100, 100, 3000},
-		{5000, 100, 100, 5 * blockSize}, {5000, 5000, 100},
+		{100, 100, 100, 3 * blockSize}, {5000, 100, 5000}, {5000, 5000, 100},
 	} {
 		disk, entries, last := createLogWithSizes(t, sizes)
 		for offset := last.offset; offset < last.end; offset += blockSize {

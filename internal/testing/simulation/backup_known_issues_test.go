@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -48,16 +46,5 @@ func TestKnownIssueUnverifiedRegionRestoreReferencesAFreedLocation(t *testing.T)
 			p.reconnect()
 		}
 		knownissue.ExpectFailure(t, "unverified-restore-freed", err == nil && p.fetchLocation() == "freed")
-	})
-}
-
-func TestKnownIssueOneFastClockMakesCompleteBackupsLookShort(t *testing.T) {
-	Run(t, separateCells, func(t *testing.T, region *Region) {
-		p := startRestoreProbe(region, time.Hour)
-		region.WaitForVoters(p.source)[0].StepClock(time.Minute)
-		time.Sleep(10 * time.Second)
-		message := fmt.Sprint(p.verifyBackup())
-		isReported := strings.Contains(message, p.destination.String()+" loses any writes after")
-		knownissue.ExpectFailure(t, "fast-clock-reports-loss", isReported)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // recordRecoveryOfCopy stores what a first recovery of the source writes in a copy of the region.
@@ -70,7 +68,7 @@ func TestRecoveryInACopyDoesNotDateALaterRecoveryOfItsOriginal(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRecoveryInACopyDatesASkippedIncarnation(t *testing.T) {
+func TestRecoveryInACopyDoesNotDateASkippedIncarnation(t *testing.T) {
 	Run(t, separateCells, func(t *testing.T, region *Region) {
 		p := startRestoreProbe(region, time.Hour)
 		p.recordRecoveryOfCopy(time.Now())
@@ -88,7 +86,12 @@ func TestKnownIssueRecoveryInACopyDatesASkippedIncarnation(t *testing.T) {
 		require.NoError(t, err)
 		_, err = service.ExchangeFences(t.Context(), &peerpb.ExchangeFencesRequest{
 			RegionId: report.RegionId, Node: report.Name,
-			Fences: []*peerpb.Fence{{CellId: uint32(p.source), Incarnation: 2}},
+			Fences: []*peerpb.Fence{{
+				CellId: uint32(p.source), Incarnation: 2,
+				Proposals: []*peerpb.FenceProposal{
+					{PreviousIncarnation: 1, Incarnation: 2, Time: time.Now().UnixNano()},
+				},
+			}},
 		})
 		require.NoError(t, err)
 		p.acceptsFreedLocations = true
@@ -96,14 +99,16 @@ func TestKnownIssueRecoveryInACopyDatesASkippedIncarnation(t *testing.T) {
 		region.WaitUntilHealthy()
 		p.waitForBackup()
 		p.reconnect()
-		err = p.restoreBucket(instant)
-		isRefused := err != nil && strings.Contains(err.Error(), "was recovered at")
-		knownissue.ExpectFailure(t, "skipped-incarnation", isRefused)
+		request := p.newRestoreRequest(instant)
+		request.AcceptUnverifiedLocations = true // The incarnation of that fence can have run.
+		_, err = p.connectToBackups().RestoreBucket(t.Context(), request)
+		require.NoError(t, err)
+		p.requireETag("after the drill")
 	})
 }
 
-// A restore never continues with the next incarnation number, and the repair deletes only later starts.
-func TestKnownIssueRepairAfterACellRestoreKeepsTheStartOfACopy(t *testing.T) {
+// A restore never continues with the next incarnation number.
+func TestRecoveryInACopyDoesNotDateALaterRestoreOfItsOriginal(t *testing.T) {
 	Run(t, separateCells, func(t *testing.T, region *Region) {
 		p := startRestoreProbe(region, time.Hour)
 		p.recordRecoveryOfCopy(time.Now())
@@ -118,12 +123,17 @@ func TestKnownIssueRepairAfterACellRestoreKeepsTheStartOfACopy(t *testing.T) {
 		require.NoError(t, p.restoreWithAcceptedLoss())
 		region.WaitUntilHealthy()
 		p.waitForBackup()
-		require.NoError(t, region.updateRetention(
-			&cellindexv1.UpdateRetentionRequest{BackupUrl: new(p.store.getURL()), Confirmed: true}))
-		p.waitForBackup()
 		p.reconnect()
-		err := p.restoreBucket(instant)
-		isRefused := err != nil && strings.Contains(err.Error(), "was recovered at")
-		knownissue.ExpectFailure(t, "skipped-incarnation", isRefused)
+		require.NoError(t, p.restoreBucket(instant))
+		p.requireETag("after the drill")
+
+		// Another cell knows only the starts in the store.
+		p.reconnect()
+		p.putETag("latest again")
+		time.Sleep(45 * time.Second)
+		p.startMove()
+		p.waitForOperations()
+		require.NoError(t, p.restoreBucket(instant))
+		p.requireETag("after the drill")
 	})
 }

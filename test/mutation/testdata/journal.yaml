@@ -94,8 +94,8 @@ RestartForgetsACopiedJournal:
 
 ArchiveDependsOnTheJournal:
   package: internal/node/replicahost
-  original: err := r.getDirectory().CompleteLog(r.host.config.Journal, r.logger);
-  replacement: err := error(nil);
+  original: r.getDirectory().CompleteLog(r.host.config.Journal, r.logger)
+  replacement: ''
   test_package: internal/node
   tests: TestArchiveOfAReplicaThatNeverReopenedNeedsNoJournal
 
@@ -110,6 +110,13 @@ UnreadableArchiveLosesItsStream:
   package: internal/node/replicadir
   original: return journal.SaveTo(d.joinPath(logName))
   replacement: return nil
+  test_package: internal/node
+  tests: TestReplicaThatIsArchivedDuringReadErrorsStaysReadable
+
+ArchiveWithoutACopyLosesItsStream:
+  package: internal/node/replicadir
+  original: journal.PinStream(d.joinPath(logName))
+  replacement: ''
   test_package: internal/node
   tests: TestReplicaThatIsArchivedDuringReadErrorsStaysReadable
 

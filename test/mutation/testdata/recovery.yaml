@@ -194,3 +194,38 @@ RecoveryKeepsOutdatedRetention:
   replacement: ''
   tests: TestRecoveryKeepsTheRestoreWindowOfABackupThatItsSurvivorMissed
   test_package: internal/testing/simulation
+
+LongerLogOfAnEarlierTermReachesTheBackup:
+  package: internal/control/recovery
+  original: '&& c.LastTerm >= end.WriterTerm)'
+  replacement: ')'
+  test_package: internal/testing/simulation
+  tests: TestReplicaWithALongerDiscardedLogIsOlderThanTheBackup
+
+DiscardDropsEntriesOfTheBackup:
+  package: internal/control/recovery
+  original: return max(c.CommitIndex, min(c.LastIndex, end.LastIndex))
+  replacement: return c.CommitIndex
+  test_package: internal/testing/simulation
+  tests: TestDiscardOfUncommittedWritesKeepsThoseThatTheBackupHas
+
+RecoveryIgnoresTheMarks:
+  package: internal/control/recovery
+  original: p.backupEnd.FindReleaseAfter(state.Incarnation, state.CommittedWrites)
+  replacement: nil
+  test_package: internal/testing/simulation
+  tests: TestRecoveryWithoutTheControlCellReadsTheReleasesInTheBackup
+
+EndsAreComparedByTheirLeadersClocks:
+  package: internal/cell/backup
+  original: return leaderTime.Add(-e.mark.ClockOffset)
+  replacement: return leaderTime
+  test_package: internal/testing/simulation
+  tests: TestOneWrongClockNeitherShortensNorLengthensABackup
+
+StartBeforeItsFenceCounts:
+  package: internal/cell/backup
+  original: s.Time < WallTime(own.Time)
+  replacement: 'false'
+  test_package: internal/testing/simulation
+  tests: TestRecoveryInACopyDoesNotDateASkippedIncarnation

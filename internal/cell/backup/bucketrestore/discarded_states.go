@@ -60,7 +60,8 @@ func (a restoreAttempt) listSuccessors(ctx context.Context, source backup.Chain)
 			return nil, err
 		}
 		isOfAnotherCopy := func(s backup.IncarnationStart) bool {
-			return s.Incarnation > a.GetIncarnation() || s.IsContradictedBy(committed)
+			return s.Incarnation > a.GetIncarnation() ||
+				s.IsContradictedBy(committed, a.Leader.Retention.ListFenceProposals())
 		}
 		starts = append(slices.DeleteFunc(starts, isOfAnotherCopy), committed...)
 	} else if !a.readsSource {

@@ -81,7 +81,7 @@ func (s *shipper) checkIncarnationStarts(ctx context.Context) error {
 			"'cellindex backup enable URL --confirm'", s.Cell, backup.FormatTime(discardTime.ToTime()))
 	}
 	for _, start := range stored {
-		if err == nil && start.IsContradictedBy(committed) {
+		if err == nil && start.IsContradictedBy(committed, s.Leader.Retention.ListFenceProposals()) {
 			err = s.target.Incarnations.DeleteBlob(ctx, start.String())
 		}
 	}

@@ -6,9 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
 )
+
+// minClockOffset exceeds the usual delay of a clock's sample.
+const minClockOffset = 2 * time.Second
 
 // markWriter holds the state of a shipper's marks.
 type markWriter struct {
@@ -71,11 +75,22 @@ func findInheritedRelease(marks []backup.Mark, newest backup.Chain, incarnation 
 	return releasedTime
 }
 
+// measureClockOffset returns the Mark.ClockOffset of an entry. One from the future shows a clock that has gone back.
+func (s *shipper) measureClockOffset(entryTime time.Time) time.Duration {
+	now := s.service.Config.WallClock()
+	offset := max(entryTime.Sub(now), 0) + now.Sub(s.service.Config.FindMedianTime(now))
+	if offset.Abs() < minClockOffset || !s.Leader.SupportsProtocol(peerpb.ProtocolV6) {
+		return 0
+	}
+	return offset
+}
+
 // writeMark follows the upload of each segment, and only then releases the garbage that it permits.
 func (s *shipper) writeMark(ctx context.Context, uploaded *backup.Segment) error {
 	w, state, settings := &s.marks, s.progress.getState(), s.Leader.Retention.Settings()
 	next, endTime := w.last, cmp.Or(uploaded.LastTime, state.lastTime)
 	next.Position, next.Time = uploaded.Name.Position, backup.NewWallTime(endTime.Wall)
+	next.ClockOffset = s.measureClockOffset(endTime.Wall)
 	var releasedCellTime *time.Duration
 	if state.snapshot != nil {
 		releasedCellTime = next.ReleaseGarbage(endTime, settings)

@@ -39,7 +39,9 @@ type Config struct {
 	GetFence  func(routing.CellID) uint64
 	Pool      *transport.Pool
 	WallClock func() time.Time
-	Logger    *slog.Logger
+	// FindMedianTime returns the median of a reading of WallClock and the clocks of other failure domains.
+	FindMedianTime func(own time.Time) time.Time
+	Logger         *slog.Logger
 }
 
 // Service writes the backups of the cells that a node leads. It is safe for concurrent use.
