@@ -43,5 +43,8 @@ acknowledged. It then resets the marker before it uses that spare again.
 - Records of 400 bytes take 2.3 times their size in a segment instead of under 1.2, which concerns mostly the journal. A rotation has one more concurrent sync.
 - Segment format 3. A node writes it only once its data directory has format 5, and then rotates each log within three records.
 
+**A regression.** An independent tester of the log found that the plan of a recovery opened an archive without a journal, and so wrote format 3 into a directory that
+cc5e1e73 must still read (`recovery-plan-upgrades-archive`). A log without a journal now keeps its format: `TestLogWithoutAJournalKeepsThePreviousFormat`.
+
 **Tests.** `TestLastRecordSurvivesAPowerLossAndDamageToAnyOneBlock`, `TestJournal_LastCommitSurvivesAPowerLossAndDamageToAnyOneBlock` and
 `TestLostSegmentWithASyncedRecordIsCorruption` replace the expected failures. Five mutants cover the new rules.

@@ -109,9 +109,9 @@ func OpenJournal(config JournalConfig) *Journal {
 	return j
 }
 
-// needsPreviousFormat accepts a nil j.
+// needsPreviousFormat is true for a nil j, because only a node's journal knows the format of its data directory.
 func (j *Journal) needsPreviousFormat() bool {
-	return j != nil && j.config.NeedsPreviousFormat != nil && j.config.NeedsPreviousFormat()
+	return j == nil || j.config.NeedsPreviousFormat != nil && j.config.NeedsPreviousFormat()
 }
 
 // Close must follow that of all its logs.

@@ -169,6 +169,19 @@ func TestJournal_LastCommitSurvivesAPowerLossAndDamageToAnyOneBlock(t *testing.T
 	})
 }
 
+func TestLogWithoutAJournalKeepsThePreviousFormat(t *testing.T) {
+	fs := vfs.NewMem()
+	log, err := CreateWithOptions(fs, testDirectory, OpenOptions{})
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	log = openLog(t, fs)
+	defer log.Close()
+	commitSmallEntries(t, log, 5)
+	for _, written := range log.segments {
+		require.False(t, written.header.hasParity())
+	}
+}
+
 func TestLogKeepsThePreviousFormatOnlyWhileThatIsNeeded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isUpgraded atomic.Bool

@@ -15,9 +15,9 @@ import (
 )
 
 // Create durably creates an empty log in directory, which must be empty or
-// absent. The parent of directory must exist.
+// absent. The parent of directory must exist. It has the newest format, so a node uses CreateWithOptions.
 func Create(fs vfs.FS, directory string) (*Log, error) {
-	return CreateWithOptions(fs, directory, OpenOptions{})
+	return newLog(fs, directory, "create", (*Log).create)
 }
 
 // CreateWithOptions is Create in a format that options.Journal allows. The log does not use that journal.
@@ -37,7 +37,8 @@ func Open(fs vfs.FS, directory string) (*Log, error) {
 
 // OpenOptions holds the optional arguments of OpenWithOptions.
 type OpenOptions struct {
-	// Journal completes the log, and then takes its small writes. Without it, a log that needs one is corrupt.
+	// Journal completes the log, and then takes its small writes. Without it, a log that needs one is corrupt,
+	// and a log keeps its format.
 	Journal *Journal
 	// LimitRead is called once. All reads of segments, and none of the syncs, happen inside read.
 	LimitRead func(read func() error) error
