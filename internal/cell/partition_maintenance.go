@@ -2,6 +2,7 @@ package cell
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +31,9 @@ func (p *Partitions) run() {
 	for {
 		state, changed := p.getOwnership()
 		if state != previous {
-			p.maintainChangedPartitions(previous, state)
+			for _, start := range listChangedPartitions(previous, state) {
+				p.requestMaintenance(start)
+			}
 		}
 		if previous = state; concurrent.WaitForClose(p.term, changed) != nil {
 			return
@@ -38,9 +41,9 @@ func (p *Partitions) run() {
 	}
 }
 
-// maintainChangedPartitions skips each record that previous, which may be nil, has too. Every change of ownership
+// listChangedPartitions skips each record that previous, which may be nil, has too. Every change of ownership
 // would otherwise start work for all partitions of the cell.
-func (p *Partitions) maintainChangedPartitions(previous, state *ownership.State) {
+func listChangedPartitions(previous, state *ownership.State) (starts []routing.Position) {
 	for _, record := range state.ListOwned() {
 		if previous != nil && previous.HasRecord(record) {
 			continue
@@ -48,10 +51,11 @@ func (p *Partitions) maintainChangedPartitions(previous, state *ownership.State)
 		// The scan of the contents finds the work of a whole bucket.
 		for _, key := range [...]routing.Key{record.Span.First, record.Span.Last} {
 			if partition := record.Span.ClipToBucket(key); partition.IsPartial() {
-				p.requestMaintenance(partition.Start())
+				starts = append(starts, partition.Start())
 			}
 		}
 	}
+	return slices.Compact(starts)
 }
 
 func (p *Partitions) setMaintenances(maintenances *sync.WaitGroup) {

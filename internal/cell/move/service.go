@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
@@ -22,11 +23,14 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// callAttemptTimeout is short, so that a silent node delays an activation little.
-const callAttemptTimeout = time.Second
-
-// leaderCallTimeout covers all attempts of one call.
-const leaderCallTimeout = 5 * callAttemptTimeout
+const (
+	// callAttemptTimeout is short, so that a silent node delays an activation little.
+	callAttemptTimeout = time.Second
+	// maxCallAttemptTimeout covers the revocation of a move, which takes five round trips and a commit.
+	maxCallAttemptTimeout = 16 * callAttemptTimeout
+	leaderCallTimeout     = 5 * callAttemptTimeout
+	leaderRetryInterval   = 50 * time.Millisecond
+)
 
 var errNoRoutingMap = errors.New("the node has no routing map")
 
@@ -151,22 +155,35 @@ func convertError(err error) error {
 	}
 }
 
-// callLeader runs call against the leader of another cell. It fails after a few attempts, so that a
-// retry uses the latest routing map.
+// callLeader runs call against the leader of another cell. It fails after leaderCallTimeout without a leader. After
+// a timeout it doubles that of the next attempts, since each of those can need the same slow round trips and commit.
 func callLeader[Response any](
 	ctx context.Context, config Config, id routing.CellID,
 	call func(context.Context, peerpb.TransferServiceClient) (*Response, error),
 ) (*Response, error) {
-	routingMap := config.GetMap()
-	if routingMap == nil {
-		return nil, errNoRoutingMap
+	for startTime, attemptTimeout := time.Now(), callAttemptTimeout; ; {
+		routingMap := config.GetMap()
+		if routingMap == nil {
+			return nil, errNoRoutingMap
+		}
+		target, hasTimedOut := peer.TargetIn(routingMap, id), false
+		target.AttemptTimeout, target.MaxAttemptCount = attemptTimeout, len(target.Nodes)
+		sendRequest := func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
+			response, err := call(ctx, peerpb.NewTransferServiceClient(connection))
+			deadline, _ := ctx.Deadline()
+			hasTimedOut = hasTimedOut || !time.Now().Before(deadline)
+			return response, err
+		}
+		response, err := peer.CallLeader(ctx, config.Caller, target, sendRequest)
+		reason := cellindexv1.AsError(err).GetReason()
+		isRepeated := reason == cellindexv1.Error_NOT_LEADER || reason == cellindexv1.Error_UNAVAILABLE
+		if hasTimedOut {
+			attemptTimeout *= 2
+		} else if time.Since(startTime) >= leaderCallTimeout {
+			isRepeated = false
+		}
+		if !isRepeated || attemptTimeout > maxCallAttemptTimeout || !concurrent.Sleep(ctx, leaderRetryInterval) {
+			return response, err
+		}
 	}
-	target := peer.TargetIn(routingMap, id)
-	target.AttemptTimeout = callAttemptTimeout
-	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
-	defer cancel()
-	sendRequest := func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
-		return call(ctx, peerpb.NewTransferServiceClient(connection))
-	}
-	return peer.CallLeader(ctx, config.Caller, target, sendRequest)
 }
