@@ -9,7 +9,7 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | `recovery-loses-cutover` | Fixed | The control cell records each handover |
 | `promoted-lagging-standby` | Fixed | [No hold expires](bugs/lagging-standby.md), and a standby without one is not promoted by default |
 | `pause-lost-with-replicas` | Fixed | [Half of the nodes store a pause](bugs/pause-lost-with-replicas.md) |
-| `import-of-freed-or-shared-locations` | Argued | The file and the index are the same whether or not another system has freed an opaque location |
+| `import-of-freed-or-shared-locations` | Proved | [The file and the region are the same whether or not another system has the location](impossible-index-fixes.md#import-of-freed-or-shared-locations) |
 | `redelivered-garbage-frees-reused-location` | Fixed | The gateway labels older blobs before it collects |
 | `relocated-copy-freed` | Fixed | The only copy of a lost relocation is kept |
 | `damaged-last-record-passes-for-torn` | Fixed | [Each write has a redundant block](bugs/lost-last-record.md). Damage to several blocks of it is a `rollback-in-place` |
@@ -23,7 +23,7 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | `rollback-in-place` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#rollback-in-place). Every reachable disk equals that of a history without the write |
 | `late-copy-not-served` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#late-copy-not-served). Calls that were acknowledged since contradict the copy |
 | `backup-gap` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#backup-gap). Bounded disks cannot hold the writes of an unbounded outage |
-| `late-putversion-revives-deletion` | Open | [`late-putversion-revives-deletion`](../docs/reference/known-issues.md#late-putversion-revives-deletion) |
+| `late-putversion-revives-deletion` | Fixed | [An owner keeps a receipt of each call](bugs/late-putversion-revives-deletion.md) |
 | `restored-null-version-superseded` | Fixed | The feed has the deletion first |
 | `span-time-goes-back` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#span-time-goes-back). The survivors are the same for every lost duration |
 | `storage-class-usage-empty` | Open | [`storage-class-usage-empty`](../docs/reference/known-issues.md#storage-class-usage-empty) |
@@ -33,10 +33,10 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | `default-retention-too-long` | Fixed | Other nodes' clocks break the tie |
 | `slow-network-status` | Open | [`slow-network-status`](../docs/reference/known-issues.md#slow-network-status) |
 | `whole-disk-copy-continues-backup` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#whole-disk-copy-continues-backup). An identical copy of a stopped original is that original's restart |
-| `label-without-history-id` | Open | [`recovery-leaks-bytes`](../docs/reference/known-issues.md#recovery-leaks-bytes) |
-| `demotion-drops-garbage` | Open | [`demotion-drops-garbage`](../docs/reference/known-issues.md#demotion-drops-garbage) |
-| `missing-bucket-keeps-bytes` | Open | [`recovery-leaks-bytes`](../docs/reference/known-issues.md#recovery-leaks-bytes), without a test of its own |
-| `lost-partition-garbage` | Open | [`recovery-leaks-bytes`](../docs/reference/known-issues.md#recovery-leaks-bytes), without a test of its own: a recovery to before a simple split lost no record |
-| `lost-partition-later-leaks` | Open | [`recovery-leaks-bytes`](../docs/reference/known-issues.md#recovery-leaks-bytes) |
-| `deleted-bucket-lost-writes` | Open | [`recovery-leaks-bytes`](../docs/reference/known-issues.md#recovery-leaks-bytes), without a test of its own |
+| `label-without-history-id` | Refused | The call names the missing field. [No other answer is safe](impossible-index-fixes.md#label-without-history-id), which nobody else has checked |
+| `demotion-drops-garbage` | Argued | Fixed for a canceled cutover. After an overwrite, [a third region can have the locations](impossible-index-fixes.md#demotion-drops-garbage) |
+| `missing-bucket-keeps-bytes` | Argued | [They are the only copy that an import can use](impossible-index-fixes.md#missing-bucket-keeps-bytes) |
+| `lost-partition-garbage` | Fixed | [Such a location is resolved like a lost write](bugs/recovery-leaks-bytes.md) |
+| `lost-partition-later-leaks` | Fixed | [The record keeps the lost keys and its later histories](bugs/recovery-leaks-bytes.md) |
+| `deleted-bucket-lost-writes` | Fixed | [The record keeps the deleted bucket](bugs/recovery-leaks-bytes.md) |
 | `garbage-held` | By design | Garbage waits for the control cell, and `status` reports `garbage_held`. No byte stays once it returns |

@@ -35,6 +35,8 @@ type checkpoint struct {
 	DemotedHistoryIDs []uint64 `json:"demotedHistoryIds,omitempty"`
 	// IsHeld means that the owner has withheld every location that the standby references.
 	IsHeld bool `json:"isHeld,omitempty"`
+	// PendingMarks wait for the standbys of the standby.
+	PendingMarks *pendingMarks `json:"pendingMarks,omitempty"`
 	// Cursor is empty until a copy begins.
 	Cursor []byte `json:"cursor,omitempty"`
 	// Until IsCopied, the keys below NextKey are copied.
@@ -84,7 +86,7 @@ func (r *replicator) restartCopy(reason string) {
 		r.Logger.Warn("resynchronizing the standby", "reason", reason)
 	}
 	c := &r.checkpoint
-	c.Cursor, c.IsCopied, c.NextKey, c.LockedKeys = nil, false, "", nil
+	c.Cursor, c.IsCopied, c.NextKey, c.LockedKeys, c.PendingMarks = nil, false, "", nil, nil
 	r.progress.ComparedCount, r.isCheckpointStored = 0, false
 }
 

@@ -49,7 +49,9 @@ func (r *replicator) addHistoryIDs(ctx context.Context, pair *bucketPair) (err e
 // beginAttempt returns isComplete if an earlier one has finished the cutover.
 func (r *replicator) beginAttempt(ctx context.Context) (isComplete bool, _ error) {
 	pair, err := r.fetchPair(ctx)
-	if err != nil {
+	if r.Mode == Follow && r.isOwnerDeleted(err) {
+		return false, cmp.Or(r.followDeletedSource(ctx, pair.destination), err)
+	} else if err != nil {
 		return false, err
 	}
 	if isReturned, err := r.returnSourceOfDeletedDestination(ctx, pair); err != nil {
@@ -195,6 +197,16 @@ func (r *replicator) checkDestinationIsReplaceable(ctx context.Context, destinat
 	return err
 }
 
+func (r *replicator) replaceWriterID(ctx context.Context, destination *bucketState) error {
+	r.writerID, r.isCheckpointStored = drawWriterID(), false
+	r.ownWriterIDs = append(r.ownWriterIDs, r.writerID)
+	if err := r.putCheckpoint(ctx, newRoleChange(destination)); err != nil {
+		return err
+	}
+	r.ownWriterIDs = []uint64{r.writerID}
+	return nil
+}
+
 // claimDestination also copies the source's settings.
 func (r *replicator) claimDestination(ctx context.Context, pair bucketPair) error {
 	destination := pair.destination
@@ -206,12 +218,10 @@ func (r *replicator) claimDestination(ctx context.Context, pair bucketPair) erro
 	if err := r.abortOwnedUploads(ctx, destination); err != nil {
 		return err
 	}
-	r.writerID, r.isCheckpointStored = drawWriterID(), false
-	r.ownWriterIDs = append(r.ownWriterIDs, r.writerID)
-	if err := r.putCheckpoint(ctx, newRoleChange(destination)); err != nil {
+	if err := r.replaceWriterID(ctx, destination); err != nil {
 		return err
 	}
-	r.ownWriterIDs, r.claimedBucketID, r.createdBucketID = []uint64{r.writerID}, destination.BucketId, ""
+	r.claimedBucketID, r.createdBucketID = destination.BucketId, ""
 	r.claimedHistoryIDs, r.destinationDemotionCount = r.checkpoint.HistoryIDs, destination.DemotionCount
 	if r.hasDestinationRevision = destination.Revision != nil; destination.Standby == nil {
 		r.destinationDemotionCount++

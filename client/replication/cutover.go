@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
@@ -87,16 +90,33 @@ func (r *replicator) cutOver(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", errNewAttempt, err)
 	}
 	for _, step := range []func(context.Context) error{
-		r.finishCatchingUp, r.passHolds, r.prepareDemotion, r.applyLastChanges, r.demoteSource,
-		r.applyLastChanges, r.finishCatchingUp, r.passHolds, r.compareUsage,
-		r.releaseSourceGarbage, r.promoteDestination,
+		r.finishCatchingUp, r.passHolds, r.recordReception, r.prepareDemotion, r.applyLastChanges,
+		r.demoteSource, r.applyLastChanges, r.finishCatchingUp, r.passHolds, r.compareUsage,
+		r.holdForOnwardStandbys, r.releaseSourceGarbage, r.promoteDestination,
 	} {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
 	r.recordPromotion()
+	r.releaseOnwardHolds(ctx)
 	return nil
+}
+
+// recordReception keeps a destination in a restored copy of a region from adopting the handovers of its original.
+func (r *replicator) recordReception(ctx context.Context) error {
+	if !r.hasDestinationRevision || r.destinationDemotionCount == 0 {
+		return nil
+	}
+	_, err := r.Destination.RecordHandover(ctx, &cellindexv1.RecordHandoverRequest{
+		Account: r.Account, Bucket: r.Bucket, DemotionCount: r.destinationDemotionCount,
+		HistoryIds: r.checkpoint.HistoryIDs, IsReceived: true,
+	})
+	// During an upgrade, a node can lack the method. Such a region adopts no handover.
+	if errors.Is(err, cellindexv1.Error_NOT_IMPLEMENTED) || status.Code(err) == codes.Unimplemented {
+		return nil
+	}
+	return err
 }
 
 func (r *replicator) applyLastChanges(ctx context.Context) error { return r.applyChanges(ctx, 0) }

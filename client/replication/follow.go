@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -41,6 +42,7 @@ func (r *replicator) applyChanges(ctx context.Context, wait time.Duration) error
 				return err
 			}
 			r.checkpoint.Cursor, r.synchronizedTime, hasMore = last.NextCursor, synchronizedTime, last.HasMore
+			r.isCheckpointStored = r.isCheckpointStored && changes.changeCount == 0 // The batch can have stored one.
 			r.reportProgress()
 		}
 		if r.isOwnerDeleted(err) {
@@ -56,6 +58,26 @@ func (r *replicator) applyChanges(ctx context.Context, wait time.Duration) error
 		}
 	}
 	return nil
+}
+
+// followDeletedSource applies the last changes of an owner that was deleted between two attempts of this run.
+func (r *replicator) followDeletedSource(ctx context.Context, destination *bucketState) error {
+	if !r.checkpoint.IsCopied || !slices.Contains(r.ownWriterIDs, destination.GetStandby().GetWriterId()) {
+		return nil
+	}
+	// The read fails at the end of the feed, and if a recovery has lost the source.
+	request := &cellindexv1.ReadChangesRequest{Account: r.Account, Bucket: r.Bucket, Cursor: r.checkpoint.Cursor}
+	if response, err := r.callRegion(ctx, r.Source, request); err != nil ||
+		(len(response.GetReadChanges().Changes) == 0 && !response.GetReadChanges().HasMore) {
+		return nil //nolint:nilerr // The caller reports the absent source.
+	}
+	err := r.replaceWriterID(ctx, destination)
+	for range 2 { // The second pass finds the end.
+		if err == nil {
+			err = r.applyChanges(ctx, 0)
+		}
+	}
+	return err
 }
 
 // restartCopyIfFeedIsLost takes the result of a call that needs the source's feed.
@@ -114,7 +136,6 @@ func (r *replicator) readChanges(ctx context.Context, wait time.Duration, change
 }
 
 func (r *replicator) addChange(changes *batch, change *cellindexv1.Change) {
-	r.isCheckpointStored = false
 	changes.changeCount++
 	switch {
 	case change.Kind == cellindexv1.Change_BUCKET_CONFIGURED:

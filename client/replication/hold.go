@@ -3,6 +3,8 @@ package replication
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,17 +30,29 @@ const (
 // firstKey is the lowest object key.
 const firstKey = "\x00"
 
-// partitionHolds has the result of HoldGarbage for the first key of each partition.
-type partitionHolds map[string]*cellindexv1.HoldGarbageResponse
+// partitionMarks has a mark for the hash of each partition's first key. With the keys, a checkpoint would be too large.
+type partitionMarks map[uint64]uint64
+
+func hashKey(key string) uint64 {
+	sum := sha256.Sum256([]byte(key))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// holdResult combines the responses of all partitions to HoldGarbage.
+type holdResult struct {
+	marks                    partitionMarks
+	earlierHolds             []string
+	hasEnded, hasHeldGarbage bool
+}
 
 // garbageHold is the state of one attempt's hold.
 type garbageHold struct {
-	// partitions is nil without a hold.
-	partitions partitionHolds
-	callTime   time.Time
+	// marks are from the last call, and nil without a hold.
+	marks    partitionMarks
+	callTime time.Time
 	// pendingCallCount further calls release the garbage of the last applied change: one marks, and one confirms.
 	pendingCallCount int
-	// isInOwner means that the source has been an owner since it has had the hold.
+	// isInOwner means that the source has been an owner, or has had a hold in one, since it has had this hold.
 	isInOwner bool
 }
 
@@ -70,7 +84,7 @@ func (r *replicator) createHold(ctx context.Context) error {
 	if !r.hasSourceRevision { // Such a node lacks the method.
 		return nil
 	}
-	err := r.holdPartitions(ctx)
+	err := r.holdPartitions(ctx, nil)
 	isRefused := errors.Is(err, cellindexv1.Error_PERMISSION_DENIED) ||
 		errors.Is(err, cellindexv1.Error_PRECONDITION_FAILED)
 	switch {
@@ -88,7 +102,9 @@ func (r *replicator) createHold(ctx context.Context) error {
 	source, err := r.fetchValidSource(ctx)
 	// A cutover passes on only the holds that precede its demotion.
 	isPassedOn := r.checkpoint.IsHeld && r.checkpoint.IsCopied && decodeCheckpoint(source.GetStandby()).IsDemoted
-	r.hold.isInOwner = err == nil && (!r.isSourceStandby || isPassedOn)
+	if r.hold.isInOwner = err == nil && (r.isSourceHeld || isPassedOn); err == nil && !r.hold.isInOwner {
+		r.Logger.Warn("the source is a standby without a hold, so its owner frees bytes that this copy can reference")
+	}
 	return err
 }
 
@@ -101,11 +117,11 @@ func (r *replicator) recordCatchUp() {
 
 // advanceHoldIfDue requires that the standby has caught up since the last call of holdPartitions.
 func (r *replicator) advanceHoldIfDue(ctx context.Context) error {
-	isIdle := r.hold.pendingCallCount == 0 || r.hold.partitions == nil
+	isIdle := (r.hold.pendingCallCount == 0 && r.checkpoint.PendingMarks == nil) || r.hold.marks == nil
 	switch age := time.Since(r.hold.callTime); {
 	case age < holdInterval || (isIdle && age < idleHoldInterval):
 		return nil
-	case r.hold.partitions == nil:
+	case r.hold.marks == nil:
 		return r.beginHold(ctx)
 	default:
 		return r.advanceHold(ctx)
@@ -114,16 +130,20 @@ func (r *replicator) advanceHoldIfDue(ctx context.Context) error {
 
 // advanceHold has the same requirement.
 func (r *replicator) advanceHold(ctx context.Context) error {
-	if r.hold.partitions == nil || len(r.checkpoint.LockedKeys) > 0 {
+	if r.hold.marks == nil || len(r.checkpoint.LockedKeys) > 0 {
 		return nil
+	}
+	confirmed, err := r.selectConfirmedMarks(ctx)
+	if err != nil {
+		return err
 	}
 	// The next attempt repeats the changes after the stored cursor.
 	if err := r.storeCheckpoint(ctx); err != nil {
 		return err
 	}
-	r.hold.isInOwner = r.hold.isInOwner || !r.isSourceStandby
+	r.hold.isInOwner = r.hold.isInOwner || r.isSourceHeld
 	// The feed of a replaced source can still have its last changes, which a new attempt cannot read.
-	if err := r.holdPartitions(ctx); !r.isOwnerDeleted(err) {
+	if err := r.holdPartitions(ctx, confirmed); !r.isOwnerDeleted(err) {
 		return err
 	}
 	r.hold.callTime = time.Now()
@@ -132,11 +152,10 @@ func (r *replicator) advanceHold(ctx context.Context) error {
 
 // endHoldOfEmptyStandby follows the last changes of a deleted source. A later bucket would inherit its hold.
 func (r *replicator) endHoldOfEmptyStandby(ctx context.Context) error {
-	if r.hold.partitions == nil {
+	if r.hold.marks == nil {
 		return nil
 	}
-	r.hold.partitions = partitionHolds{} // The standby has not caught up with the last marks.
-	if err := r.holdPartitions(ctx); err != nil {
+	if err := r.holdPartitions(ctx, nil); err != nil {
 		return err
 	}
 	if usage, err := r.fetchUsage(ctx, r.Destination); err != nil || countVersions(usage) > 0 {
@@ -145,35 +164,17 @@ func (r *replicator) endHoldOfEmptyStandby(ctx context.Context) error {
 	return r.advanceHold(ctx)
 }
 
-// holdPartitions confirms the last marks, and takes new ones.
-func (r *replicator) holdPartitions(ctx context.Context) error {
+// holdPartitions advances the hold to confirmed, which may be nil, and takes new marks.
+func (r *replicator) holdPartitions(ctx context.Context, confirmed partitionMarks) error {
 	request := &cellindexv1.HoldGarbageRequest{BucketId: r.checkpoint.SourceBucketID, Standby: r.nameDestination()}
-	partitions, err := r.sendHold(ctx, r.Source, request, r.hold.partitions)
+	result, err := r.sendHold(ctx, r.Source, request, confirmed)
 	if err != nil {
 		return err
 	}
-	for _, response := range partitions {
-		if response.HasEnded { // A restore can bring the bucket back, and the next attempt then holds it again.
-			return fmt.Errorf("%w: the source has been deleted", errNewAttempt)
-		}
+	if result.hasEnded { // A restore can bring the bucket back, and the next attempt then holds it again.
+		return fmt.Errorf("%w: the source has been deleted", errNewAttempt)
 	}
-	r.hold.partitions, r.hold.callTime = partitions, time.Now()
-	r.hold.pendingCallCount = max(r.hold.pendingCallCount-1, 0)
-	return nil
-}
-
-// passHolds gives the destination of a cutover a hold for each other standby of the source.
-func (r *replicator) passHolds(ctx context.Context) error {
-	for _, standby := range r.sourceHolds {
-		if standby == r.nameDestination() || slices.Contains(r.destinationHolds, standby) {
-			continue
-		}
-		request := &cellindexv1.HoldGarbageRequest{BucketId: r.destinationID, Standby: standby}
-		if _, err := r.sendHold(ctx, r.Destination, request, nil); err != nil {
-			return fmt.Errorf("pass the hold of %s to the destination: %w", standby, err)
-		}
-		r.destinationHolds = append(r.destinationHolds, standby)
-	}
+	r.hold.marks, r.hold.callTime, r.hold.pendingCallCount = result.marks, time.Now(), max(r.hold.pendingCallCount-1, 0)
 	return nil
 }
 
@@ -181,39 +182,42 @@ func (r *replicator) passHolds(ctx context.Context) error {
 // of all holds that the bucket had before. The bucket may have been deleted. After a failure, call it again.
 func ReleaseHold(ctx context.Context, region *client.Client, account, bucket, standby string) ([]string, error) {
 	r := &replicator{Config: Config{Account: account, Bucket: bucket}}
-	partitions, err := r.sendHold(ctx, region, &cellindexv1.HoldGarbageRequest{Standby: standby, Release: true}, nil)
-	var standbys []string
-	for _, response := range partitions {
-		standbys = append(standbys, response.EarlierHolds...)
-	}
-	slices.Sort(standbys)
-	return slices.Compact(standbys), err
+	result, err := r.sendHold(ctx, region, &cellindexv1.HoldGarbageRequest{Standby: standby, Release: true}, nil)
+	return result.earlierHolds, err
 }
 
-// sendHold sends a copy of template to each partition, with the mark of earlier.
+// sendHold sends a copy of template to each partition, with its mark.
 func (r *replicator) sendHold(
-	ctx context.Context, region *client.Client, template *cellindexv1.HoldGarbageRequest, earlier partitionHolds,
-) (partitionHolds, error) {
+	ctx context.Context, region *client.Client, template *cellindexv1.HoldGarbageRequest, marks partitionMarks,
+) (holdResult, error) {
 	var mutex sync.Mutex
-	partitions := partitionHolds{}
+	result := holdResult{marks: partitionMarks{}}
+	addResponse := func(key string, response *cellindexv1.HoldGarbageResponse) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		result.marks[hashKey(key)] = response.Mark
+		result.earlierHolds = append(result.earlierHolds, response.EarlierHolds...)
+		result.hasEnded = result.hasEnded || response.HasEnded
+		result.hasHeldGarbage = result.hasHeldGarbage || response.HasHeldGarbage
+	}
 	holdRange := func(ctx context.Context, _ int, keys *cellindexv1.KeyRange) error {
 		// The map can lack a split.
 		for key := cmp.Or(keys.Start, firstKey); ; {
 			request := template.CloneVT()
 			request.Account, request.Bucket = r.Account, r.Bucket
-			request.Key, request.ReplicatedMark = key, earlier[key].GetMark()
+			request.Key, request.ReplicatedMark = key, marks[hashKey(key)]
 			response, err := r.callRegion(ctx, region, request)
 			if err != nil {
 				return err
 			}
-			mutex.Lock()
-			partitions[key] = response.GetHoldGarbage()
-			mutex.Unlock()
+			addResponse(key, response.GetHoldGarbage())
 			if key = response.GetHoldGarbage().EndKey; key == "" || !keys.Contains(key) {
 				return nil
 			}
 		}
 	}
 	err := concurrent.ForEach(ctx, maxCallCount, region.ListPartitions(r.Account, r.Bucket), holdRange)
-	return partitions, err
+	slices.Sort(result.earlierHolds)
+	result.earlierHolds = slices.Compact(result.earlierHolds)
+	return result, err
 }

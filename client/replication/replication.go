@@ -102,13 +102,17 @@ type replicator struct {
 	sourceWriterID uint64
 	// endsWritePause is set while the source can be demoted, and this run has claimed its destination.
 	endsWritePause bool
-	// These two are from the last read of the source.
-	isSourceStandby, hasSourceRevision bool
-	hasUsageDiffered                   bool
-	hold                               garbageHold
-	hasChanged                         atomic.Bool
+	// These three are from the last read of the source. isSourceHeld is also true for an owner.
+	isSourceStandby, isSourceHeld, hasSourceRevision bool
+	hasUsageDiffered                                 bool
+	hold                                             garbageHold
+	hasChanged                                       atomic.Bool
 	// sourceHolds is from the last read of the source. This attempt has given the destination destinationHolds.
 	sourceHolds, destinationHolds []string
+	// onwardHolds are those that this run has created in the source, for standbys of the destination. They are
+	// needed until those have passed onwardMarks.
+	onwardHolds []string
+	onwardMarks partitionMarks
 	// hasSeenSource is set once the source has existed.
 	hasSeenSource bool
 	// isCheckpointStored is false once checkpoint has progressed beyond encodedCheckpoint.

@@ -54,7 +54,7 @@ func (r *replicator) fetchValidSource(ctx context.Context) (*bucketState, error)
 		return nil, errSourceReplaced
 	}
 	r.isSourceStandby, r.hasSourceRevision = source.Standby != nil, source.Revision != nil
-	r.sourceHolds = source.Holds
+	r.sourceHolds, r.isSourceHeld = source.Holds, source.Standby == nil || decodeCheckpoint(source.Standby).IsHeld
 	return source, r.checkSourceRole(source)
 }
 

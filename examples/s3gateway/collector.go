@@ -170,7 +170,7 @@ func (c collector) resolveOwner(ctx context.Context, name string, unresolved lab
 	// The index has rejected the write for the same reason, before the log.
 	hasInvalidKey := errors.Is(err, cellindexv1.Error_KEY_TOO_LONG)
 	isUnreferenced := response.GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED
-	if isUnreferenced && followsRecovery {
+	if isUnreferenced && followsRecovery && !response.IsBucketKnown {
 		err = c.checkBucketSurvives(ctx, unresolved)
 	}
 	switch {

@@ -67,20 +67,28 @@ func (s blobStore) registerHistory(name string, written label) error {
 type historyIDsByBucket map[string][]uint64
 
 // checkHistories marks the labels of the buckets that have a new history as unresolved. It skips a bucket
-// that does not exist, because an import can bring back all objects of one that was lost.
+// that the index has never had, because an import can bring back all objects of one that was lost.
 func (c collector) checkHistories(ctx context.Context, buckets labelsByName) (err error) {
 	changed, newIDs := labelsByName{}, historyIDsByBucket{}
 	for name, known := range buckets {
 		current, callErr := c.index.GetBucket(ctx, &cellindexv1.GetBucketRequest{
 			Account: known.Account, Bucket: known.Bucket, Key: known.Key, OmitSpanTime: true,
 		})
-		if callErr == nil && current.HistoryId != known.HistoryID {
-			known.HistoryID = current.HistoryId
+		if callErr != nil && !errors.Is(callErr, cellindexv1.Error_NO_SUCH_BUCKET) {
+			err = errors.Join(err, callErr)
+			continue
+		}
+		newID, storedID := current.GetHistoryId(), current.GetHistoryId()
+		if callErr != nil {
+			// The complement makes the collector repeat the labels once a restore has brought the bucket back.
+			newID = cellindexv1.AsError(callErr).DeletedHistoryId
+			storedID = ^newID
+		}
+		if (callErr == nil || newID != 0) && known.HistoryID != newID && known.HistoryID != storedID {
+			known.HistoryID = storedID
 			changed[name] = known
 			bucketName := formatHistoryName(known.owner)
-			newIDs[bucketName] = append(newIDs[bucketName], known.HistoryID)
-		} else if !errors.Is(callErr, cellindexv1.Error_NO_SUCH_BUCKET) {
-			err = errors.Join(err, callErr)
+			newIDs[bucketName] = append(newIDs[bucketName], newID)
 		}
 	}
 	if len(changed) == 0 {

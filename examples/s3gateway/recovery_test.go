@@ -94,6 +94,19 @@ func TestRecoveryFreesOnlyTheBytesOfLostWrites(t *testing.T) {
 	require.Equal(t, "jkl", requireResult(h.readObject("later", s3.GetObjectInput{}))(t))
 }
 
+func TestLostWriteIsFreedAlthoughItsBucketIsDeletedAndCreatedAgain(t *testing.T) {
+	h := startHarness(t)
+	h.runCLI("garbage", "pause")
+	h.loseWrites(func() { requireResult(h.putObject("lost", "abc", s3.PutObjectInput{}))(t) })
+	requireResult(h.s3.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: testBucket}))(t)
+	requireResult(h.s3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: testBucket}))(t)
+	require.Equal(t, 1, h.countFiles(blobsDirectory))
+	// The command exits 1 although it has taken effect, because other cells have lost their majority too.
+	output, err := h.newCLICommand("garbage", "resume").CombinedOutput()
+	t.Logf("garbage resume: %v: %s", err, output)
+	h.waitUntilBlobCount(0)
+}
+
 // waitUntilHistoryIsResolved returns once the collector has resolved the labels of testBucket in its present history.
 func (h *harness) waitUntilHistoryIsResolved() {
 	index, blobs := h.connectToIndex(), blobStore{directory: h.getPath("objects")}

@@ -19,6 +19,9 @@ type foreignHistories struct {
 
 // recordRequest returns the cell time of the first request with historyID, or a later one.
 func (h *foreignHistories) recordRequest(historyID uint64, now time.Duration) time.Duration {
+	if historyID == 0 { // It can stand for any history.
+		return now
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if firstTime, isKnown := h.firstTimesByID[historyID]; isKnown {

@@ -11,7 +11,6 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
 	"github.com/vokara/cellindex/internal/cell/ownership"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func (f *fixture) getBucket() *cellindexv1.GetBucketResponse {
@@ -19,12 +18,16 @@ func (f *fixture) getBucket() *cellindexv1.GetBucketResponse {
 	return f.requireSuccess(get).GetGetBucket()
 }
 
-func (f *fixture) resolveWrite(put cell.Call, historyID uint64) cellindexv1.ResolveLocationResponse_State {
+func (f *fixture) newResolution(put cell.Call, historyID uint64) cell.Call {
 	write := put.Request.GetPutObject()
-	return f.requireSuccess(f.newCall(bucketKey, (&cellindexv1.ResolveLocationRequest{
+	return f.newCall(bucketKey, (&cellindexv1.ResolveLocationRequest{
 		Account: account, Bucket: bucket, BucketId: f.getBucket().Bucket.BucketId,
 		Key: write.Key, Location: write.Location, WriteDeadline: write.CommitDeadline, HistoryId: historyID,
-	}).Envelope())).GetResolveLocation().State
+	}).Envelope())
+}
+
+func (f *fixture) resolveWrite(put cell.Call, historyID uint64) cellindexv1.ResolveLocationResponse_State {
+	return f.requireSuccess(f.newResolution(put, historyID)).GetResolveLocation().State
 }
 
 func TestExpiredWriteDoesNotCommitAfterSpanTimeHasGoneBack(t *testing.T) {
@@ -73,17 +76,14 @@ func TestResultThatSurvivesARecoveryIsReturnedWithEitherHistoryID(t *testing.T) 
 	})
 }
 
-func TestKnownIssueWriteOfALostHistoryStaysPendingWithoutItsHistoryID(t *testing.T) {
+func TestWriteOfALostHistoryIsNotResolvedWithoutItsHistoryID(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		effects := f.planRecovery(ownership.Evidence{})
 		first := startRecovered(t, 1, effects, 365*24*time.Hour)
 		lost := first.repeatWithDeadline(first.newPut(bucketKey, "a"), time.Second)
 		first.requireSuccess(lost)
 		second := startRecovered(t, 1, effects, 0)
-		second.resolveWrite(lost, 0)
-		time.Sleep(3 * celltest.GarbageGracePeriod)
-		isPending := second.resolveWrite(lost, 0) == cellindexv1.ResolveLocationResponse_PENDING
-		knownissue.ExpectFailure(t, "recovery-leaks-bytes", isPending)
+		second.requireFailure(second.newResolution(lost, 0), cellindexv1.Error_INVALID_ARGUMENT)
 	})
 }
 

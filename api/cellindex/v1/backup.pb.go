@@ -369,6 +369,8 @@ type Handover struct {
 	BucketHash    uint64   `protobuf:"fixed64,1,opt,name=bucket_hash,json=bucketHash,proto3" json:"bucket_hash,omitempty"`
 	DemotionCount uint64   `protobuf:"varint,2,opt,name=demotion_count,json=demotionCount,proto3" json:"demotion_count,omitempty"`
 	HistoryIds    []uint64 `protobuf:"varint,3,rep,packed,name=history_ids,json=historyIds,proto3" json:"history_ids,omitempty"`
+	// The bucket has been a standby since the restore of the region, so its role no longer comes from the source's.
+	IsReceived    bool `protobuf:"varint,4,opt,name=is_received,json=isReceived,proto3" json:"is_received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +424,13 @@ func (x *Handover) GetHistoryIds() []uint64 {
 		return x.HistoryIds
 	}
 	return nil
+}
+
+func (x *Handover) GetIsReceived() bool {
+	if x != nil {
+		return x.IsReceived
+	}
+	return false
 }
 
 // ChangeFeedSettings apply to the change feeds of all buckets.
@@ -1676,13 +1685,15 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epochJ\x04\b\x02\x10\x03\"C\n" +
 	"\x11UnlistedHandovers\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"s\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x94\x01\n" +
 	"\bHandover\x12\x1f\n" +
 	"\vbucket_hash\x18\x01 \x01(\x06R\n" +
 	"bucketHash\x12%\n" +
 	"\x0edemotion_count\x18\x02 \x01(\x04R\rdemotionCount\x12\x1f\n" +
 	"\vhistory_ids\x18\x03 \x03(\x04R\n" +
-	"historyIds\"\xd5\x01\n" +
+	"historyIds\x12\x1f\n" +
+	"\vis_received\x18\x04 \x01(\bR\n" +
+	"isReceived\"\xd5\x01\n" +
 	"\x12ChangeFeedSettings\x121\n" +
 	"\x12enabled_by_default\x18\x01 \x01(\bH\x00R\x10enabledByDefault\x88\x01\x01\x127\n" +
 	"\tretention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretention\x12)\n" +

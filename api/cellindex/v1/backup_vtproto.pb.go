@@ -135,6 +135,7 @@ func (m *Handover) CloneVT() *Handover {
 	r := new(Handover)
 	r.BucketHash = m.BucketHash
 	r.DemotionCount = m.DemotionCount
+	r.IsReceived = m.IsReceived
 	if rhs := m.HistoryIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -743,6 +744,9 @@ func (this *Handover) EqualVT(that *Handover) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsReceived != that.IsReceived {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1661,6 +1665,16 @@ func (m *Handover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReceived {
+		i--
+		if m.IsReceived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.HistoryIds) > 0 {
 		var pksize2 int
@@ -3027,6 +3041,9 @@ func (m *Handover) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsReceived {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4545,6 +4562,26 @@ func (m *Handover) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryIds", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReceived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReceived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

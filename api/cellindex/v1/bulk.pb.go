@@ -1125,6 +1125,9 @@ type RecordHandoverRequest struct {
 	// The bucket only gives up its locations, and no other receives them from it. A restored copy of a region
 	// refuses any other handover until its garbage is resumed.
 	IsOverwritten bool `protobuf:"varint,6,opt,name=is_overwritten,json=isOverwritten,proto3" json:"is_overwritten,omitempty"`
+	// The bucket is a standby with demotion_count, and a cutover is about to promote it. Only a restored copy of a
+	// region records that, and then adopts no handover of the bucket from its source.
+	IsReceived    bool `protobuf:"varint,7,opt,name=is_received,json=isReceived,proto3" json:"is_received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1197,6 +1200,13 @@ func (x *RecordHandoverRequest) GetIsUnlisted() bool {
 func (x *RecordHandoverRequest) GetIsOverwritten() bool {
 	if x != nil {
 		return x.IsOverwritten
+	}
+	return false
+}
+
+func (x *RecordHandoverRequest) GetIsReceived() bool {
+	if x != nil {
+		return x.IsReceived
 	}
 	return false
 }
@@ -1467,7 +1477,7 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12#\n" +
 	"\rversion_count\x18\x06 \x01(\x03R\fversionCount\x12G\n" +
 	"\rconfiguration\x18\a \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\"\x16\n" +
-	"\x14FinishImportResponse\"\xd9\x01\n" +
+	"\x14FinishImportResponse\"\xfa\x01\n" +
 	"\x15RecordHandoverRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12%\n" +
@@ -1476,7 +1486,9 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"historyIds\x12\x1f\n" +
 	"\vis_unlisted\x18\x05 \x01(\bR\n" +
 	"isUnlisted\x12%\n" +
-	"\x0eis_overwritten\x18\x06 \x01(\bR\risOverwritten\"\x18\n" +
+	"\x0eis_overwritten\x18\x06 \x01(\bR\risOverwritten\x12\x1f\n" +
+	"\vis_received\x18\a \x01(\bR\n" +
+	"isReceived\"\x18\n" +
 	"\x16RecordHandoverResponse\"x\n" +
 	"\x13CancelImportRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +

@@ -357,6 +357,7 @@ func (m *RecordHandoverRequest) CloneVT() *RecordHandoverRequest {
 	r.DemotionCount = m.DemotionCount
 	r.IsUnlisted = m.IsUnlisted
 	r.IsOverwritten = m.IsOverwritten
+	r.IsReceived = m.IsReceived
 	if rhs := m.HistoryIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -956,6 +957,9 @@ func (this *RecordHandoverRequest) EqualVT(that *RecordHandoverRequest) bool {
 		return false
 	}
 	if this.IsOverwritten != that.IsOverwritten {
+		return false
+	}
+	if this.IsReceived != that.IsReceived {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2051,6 +2055,16 @@ func (m *RecordHandoverRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReceived {
+		i--
+		if m.IsReceived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsOverwritten {
 		i--
 		if m.IsOverwritten {
@@ -2681,6 +2695,9 @@ func (m *RecordHandoverRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsOverwritten {
+		n += 2
+	}
+	if m.IsReceived {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5733,6 +5750,26 @@ func (m *RecordHandoverRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverwritten = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReceived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReceived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -250,9 +250,11 @@ type Error struct {
 	DeleteMarker bool   `protobuf:"varint,6,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
 	VersionId    string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// In the rejection of a DeleteObjects: as in DeleteObjectsResponse. The Go client and the router never return it.
-	Covered       *KeyRange `protobuf:"bytes,8,opt,name=covered,proto3" json:"covered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Covered *KeyRange `protobuf:"bytes,8,opt,name=covered,proto3" json:"covered,omitempty"`
+	// With NO_SUCH_BUCKET from GetBucket, if the bucket was deleted: the history_id of its partition.
+	DeletedHistoryId uint64 `protobuf:"fixed64,9,opt,name=deleted_history_id,json=deletedHistoryId,proto3" json:"deleted_history_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -341,11 +343,18 @@ func (x *Error) GetCovered() *KeyRange {
 	return nil
 }
 
+func (x *Error) GetDeletedHistoryId() uint64 {
+	if x != nil {
+		return x.DeletedHistoryId
+	}
+	return 0
+}
+
 var File_api_cellindex_v1_error_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/error.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\x90\t\n" +
+	"\x1capi/cellindex/v1/error.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xbe\t\n" +
 	"\x05Error\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.cellindex.v1.Error.ReasonR\x06reason\x125\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1b.cellindex.v1.Error.OutcomeR\aoutcome\x12\x18\n" +
@@ -355,7 +364,8 @@ const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\rdelete_marker\x18\x06 \x01(\bR\fdeleteMarker\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\a \x01(\tR\tversionId\x120\n" +
-	"\acovered\x18\b \x01(\v2\x16.cellindex.v1.KeyRangeR\acovered\"\x88\x06\n" +
+	"\acovered\x18\b \x01(\v2\x16.cellindex.v1.KeyRangeR\acovered\x12,\n" +
+	"\x12deleted_history_id\x18\t \x01(\x06R\x10deletedHistoryId\"\x88\x06\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10INVALID_ARGUMENT\x10\x01\x12\x17\n" +

@@ -5,6 +5,7 @@
 package cellindexv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -32,6 +33,7 @@ func (m *Error) CloneVT() *Error {
 	r.DeleteMarker = m.DeleteMarker
 	r.VersionId = m.VersionId
 	r.Covered = m.Covered.CloneVT()
+	r.DeletedHistoryId = m.DeletedHistoryId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -73,6 +75,9 @@ func (this *Error) EqualVT(that *Error) bool {
 	if !this.Covered.EqualVT(that.Covered) {
 		return false
 	}
+	if this.DeletedHistoryId != that.DeletedHistoryId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -112,6 +117,12 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletedHistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletedHistoryId))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.Covered != nil {
 		size, err := m.Covered.MarshalToSizedBufferVT(dAtA[:i])
@@ -211,6 +222,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.Covered != nil {
 		l = m.Covered.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeletedHistoryId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -471,6 +485,16 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedHistoryId", wireType)
+			}
+			m.DeletedHistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeletedHistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -437,7 +437,7 @@ type ResolveLocationRequest struct {
 	Location []byte                 `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
 	// The commit_deadline of the PutObject, UploadPart or UpdateObjectLocation call.
 	WriteDeadline int64 `protobuf:"varint,6,opt,name=write_deadline,json=writeDeadline,proto3" json:"write_deadline,omitempty"`
-	// The history_id of that call.
+	// The history_id of that call. If it is omitted, a write_deadline that is too far ahead is INVALID_ARGUMENT.
 	HistoryId     uint64 `protobuf:"fixed64,7,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -523,8 +523,11 @@ func (x *ResolveLocationRequest) GetHistoryId() uint64 {
 }
 
 type ResolveLocationResponse struct {
-	state         protoimpl.MessageState        `protogen:"open.v1"`
-	State         ResolveLocationResponse_State `protobuf:"varint,1,opt,name=state,proto3,enum=cellindex.v1.ResolveLocationResponse_State" json:"state,omitempty"`
+	state protoimpl.MessageState        `protogen:"open.v1"`
+	State ResolveLocationResponse_State `protobuf:"varint,1,opt,name=state,proto3,enum=cellindex.v1.ResolveLocationResponse_State" json:"state,omitempty"`
+	// With UNREFERENCED: the index has or has deleted the bucket with bucket_id. Otherwise a recovery can have lost
+	// that bucket as a whole, and an import can bring its locations back.
+	IsBucketKnown bool `protobuf:"varint,2,opt,name=is_bucket_known,json=isBucketKnown,proto3" json:"is_bucket_known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +567,13 @@ func (x *ResolveLocationResponse) GetState() ResolveLocationResponse_State {
 		return x.State
 	}
 	return ResolveLocationResponse_PENDING
+}
+
+func (x *ResolveLocationResponse) GetIsBucketKnown() bool {
+	if x != nil {
+		return x.IsBucketKnown
+	}
+	return false
 }
 
 var File_api_cellindex_v1_garbage_proto protoreflect.FileDescriptor
@@ -607,9 +617,10 @@ const file_api_cellindex_v1_garbage_proto_rawDesc = "" +
 	"\blocation\x18\x05 \x01(\fR\blocation\x12%\n" +
 	"\x0ewrite_deadline\x18\x06 \x01(\x03R\rwriteDeadline\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\a \x01(\x06R\thistoryId\"\xa1\x01\n" +
+	"history_id\x18\a \x01(\x06R\thistoryId\"\xc9\x01\n" +
 	"\x17ResolveLocationResponse\x12A\n" +
-	"\x05state\x18\x01 \x01(\x0e2+.cellindex.v1.ResolveLocationResponse.StateR\x05state\"C\n" +
+	"\x05state\x18\x01 \x01(\x0e2+.cellindex.v1.ResolveLocationResponse.StateR\x05state\x12&\n" +
+	"\x0fis_bucket_known\x18\x02 \x01(\bR\risBucketKnown\"C\n" +
 	"\x05State\x12\v\n" +
 	"\aPENDING\x10\x00\x12\x0e\n" +
 	"\n" +

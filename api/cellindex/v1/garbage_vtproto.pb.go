@@ -181,6 +181,7 @@ func (m *ResolveLocationResponse) CloneVT() *ResolveLocationResponse {
 	}
 	r := new(ResolveLocationResponse)
 	r.State = m.State
+	r.IsBucketKnown = m.IsBucketKnown
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -390,6 +391,9 @@ func (this *ResolveLocationResponse) EqualVT(that *ResolveLocationResponse) bool
 		return false
 	}
 	if this.State != that.State {
+		return false
+	}
+	if this.IsBucketKnown != that.IsBucketKnown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -803,6 +807,16 @@ func (m *ResolveLocationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBucketKnown {
+		i--
+		if m.IsBucketKnown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
 		i--
@@ -975,6 +989,9 @@ func (m *ResolveLocationResponse) SizeVT() (n int) {
 	_ = l
 	if m.State != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
+	}
+	if m.IsBucketKnown {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2028,6 +2045,26 @@ func (m *ResolveLocationResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBucketKnown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBucketKnown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

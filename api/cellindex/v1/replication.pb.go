@@ -41,6 +41,9 @@ type PutVersionRequest struct {
 	// format version 1 has superseded needs it. Its write_id is its last_modified_ms times 1,000. Without
 	// it, a standby rejects such a version if it has a newer_version_count and no stored write_id is higher.
 	IsOldest bool `protobuf:"varint,10,opt,name=is_oldest,json=isOldest,proto3" json:"is_oldest,omitempty"`
+	// Without it, the call fails with PRECONDITION_FAILED if an earlier PutVersion has stored or found this version, or a
+	// later one with its ID, and that has been removed since. A standby ignores it.
+	AllowDeleted bool `protobuf:"varint,11,opt,name=allow_deleted,json=allowDeleted,proto3" json:"allow_deleted,omitempty"`
 	// The BucketStandby.writer_id of the bucket, which is 0 unless it is a standby. With
 	// any other value the call fails with INVALID_BUCKET_STATE.
 	StandbyWriterId uint64 `protobuf:"fixed64,29,opt,name=standby_writer_id,json=standbyWriterId,proto3" json:"standby_writer_id,omitempty"`
@@ -151,6 +154,13 @@ func (x *PutVersionRequest) GetAllowAnyTime() bool {
 func (x *PutVersionRequest) GetIsOldest() bool {
 	if x != nil {
 		return x.IsOldest
+	}
+	return false
+}
+
+func (x *PutVersionRequest) GetAllowDeleted() bool {
+	if x != nil {
+		return x.AllowDeleted
 	}
 	return false
 }
@@ -603,13 +613,16 @@ type HoldGarbageRequest struct {
 	// Selects the partition.
 	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	// Names the standby, like a BucketStandby.source. A 17th hold fails with PRECONDITION_FAILED.
+	// Without a name, the call changes nothing, and only answers has_held_garbage.
 	Standby string `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	// 0, or the mark of an earlier call with this key. The standby has every change from before that call.
 	ReplicatedMark uint64 `protobuf:"varint,8,opt,name=replicated_mark,json=replicatedMark,proto3" json:"replicated_mark,omitempty"`
 	// Ends the hold, also in a deleted bucket. The standby must never be promoted afterwards.
-	Release       bool `protobuf:"varint,9,opt,name=release,proto3" json:"release,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Release bool `protobuf:"varint,9,opt,name=release,proto3" json:"release,omitempty"`
+	// Up to 16 standbys whose holds do not count for has_held_garbage.
+	IgnoredStandbys []string `protobuf:"bytes,10,rep,name=ignored_standbys,json=ignoredStandbys,proto3" json:"ignored_standbys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HoldGarbageRequest) Reset() {
@@ -712,6 +725,13 @@ func (x *HoldGarbageRequest) GetRelease() bool {
 	return false
 }
 
+func (x *HoldGarbageRequest) GetIgnoredStandbys() []string {
+	if x != nil {
+		return x.IgnoredStandbys
+	}
+	return nil
+}
+
 type HoldGarbageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mark  uint64                 `protobuf:"varint,1,opt,name=mark,proto3" json:"mark,omitempty"`
@@ -720,9 +740,12 @@ type HoldGarbageResponse struct {
 	// The standby of each hold that the partition had before the call.
 	EarlierHolds []string `protobuf:"bytes,3,rep,name=earlier_holds,json=earlierHolds,proto3" json:"earlier_holds,omitempty"`
 	// The partition has no hold of the request's standby after the call.
-	HasEnded      bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasEnded bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	// Set only for a request without a standby: a hold covers garbage from before mark. That mark is the request's
+	// replicated_mark if it is still valid.
+	HasHeldGarbage bool `protobuf:"varint,5,opt,name=has_held_garbage,json=hasHeldGarbage,proto3" json:"has_held_garbage,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HoldGarbageResponse) Reset() {
@@ -783,11 +806,18 @@ func (x *HoldGarbageResponse) GetHasEnded() bool {
 	return false
 }
 
+func (x *HoldGarbageResponse) GetHasHeldGarbage() bool {
+	if x != nil {
+		return x.HasHeldGarbage
+	}
+	return false
+}
+
 var File_api_cellindex_v1_replication_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"\"api/cellindex/v1/replication.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1bapi/cellindex/v1/bulk.proto\"\xdd\x03\n" +
+	"\"api/cellindex/v1/replication.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1bapi/cellindex/v1/bulk.proto\"\x82\x04\n" +
 	"\x11PutVersionRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -802,7 +832,8 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\x12$\n" +
 	"\x0eallow_any_time\x18\t \x01(\bR\fallowAnyTime\x12\x1b\n" +
 	"\tis_oldest\x18\n" +
-	" \x01(\bR\bisOldest\x12*\n" +
+	" \x01(\bR\bisOldest\x12#\n" +
+	"\rallow_deleted\x18\v \x01(\bR\fallowDeleted\x12*\n" +
 	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"\xfe\x01\n" +
 	"\x12PutVersionResponse\x12\x1d\n" +
 	"\n" +
@@ -844,7 +875,7 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\x05holds\x18\b \x03(\tR\x05holds\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\t \x01(\x06R\thistoryIdB\v\n" +
-	"\t_revision\"\xb9\x02\n" +
+	"\t_revision\"\xe4\x02\n" +
 	"\x12HoldGarbageRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -857,12 +888,15 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x18\n" +
 	"\astandby\x18\a \x01(\tR\astandby\x12'\n" +
 	"\x0freplicated_mark\x18\b \x01(\x04R\x0ereplicatedMark\x12\x18\n" +
-	"\arelease\x18\t \x01(\bR\arelease\"\x84\x01\n" +
+	"\arelease\x18\t \x01(\bR\arelease\x12)\n" +
+	"\x10ignored_standbys\x18\n" +
+	" \x03(\tR\x0fignoredStandbys\"\xae\x01\n" +
 	"\x13HoldGarbageResponse\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x04R\x04mark\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\tR\x06endKey\x12#\n" +
 	"\rearlier_holds\x18\x03 \x03(\tR\fearlierHolds\x12\x1b\n" +
-	"\thas_ended\x18\x04 \x01(\bR\bhasEndedB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\x12(\n" +
+	"\x10has_held_garbage\x18\x05 \x01(\bR\x0ehasHeldGarbageB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_replication_proto_rawDescOnce sync.Once

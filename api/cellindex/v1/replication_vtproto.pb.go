@@ -36,6 +36,7 @@ func (m *PutVersionRequest) CloneVT() *PutVersionRequest {
 	r.AcceptFreedLocations = m.AcceptFreedLocations
 	r.AllowAnyTime = m.AllowAnyTime
 	r.IsOldest = m.IsOldest
+	r.AllowDeleted = m.AllowDeleted
 	r.StandbyWriterId = m.StandbyWriterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -181,6 +182,11 @@ func (m *HoldGarbageRequest) CloneVT() *HoldGarbageRequest {
 	r.Standby = m.Standby
 	r.ReplicatedMark = m.ReplicatedMark
 	r.Release = m.Release
+	if rhs := m.IgnoredStandbys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IgnoredStandbys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -200,6 +206,7 @@ func (m *HoldGarbageResponse) CloneVT() *HoldGarbageResponse {
 	r.Mark = m.Mark
 	r.EndKey = m.EndKey
 	r.HasEnded = m.HasEnded
+	r.HasHeldGarbage = m.HasHeldGarbage
 	if rhs := m.EarlierHolds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -250,6 +257,9 @@ func (this *PutVersionRequest) EqualVT(that *PutVersionRequest) bool {
 		return false
 	}
 	if this.IsOldest != that.IsOldest {
+		return false
+	}
+	if this.AllowDeleted != that.AllowDeleted {
 		return false
 	}
 	if this.StandbyWriterId != that.StandbyWriterId {
@@ -471,6 +481,15 @@ func (this *HoldGarbageRequest) EqualVT(that *HoldGarbageRequest) bool {
 	if this.Release != that.Release {
 		return false
 	}
+	if len(this.IgnoredStandbys) != len(that.IgnoredStandbys) {
+		return false
+	}
+	for i, vx := range this.IgnoredStandbys {
+		vy := that.IgnoredStandbys[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.HistoryId != that.HistoryId {
 		return false
 	}
@@ -506,6 +525,9 @@ func (this *HoldGarbageResponse) EqualVT(that *HoldGarbageResponse) bool {
 		}
 	}
 	if this.HasEnded != that.HasEnded {
+		return false
+	}
+	if this.HasHeldGarbage != that.HasHeldGarbage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -563,6 +585,16 @@ func (m *PutVersionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xe9
+	}
+	if m.AllowDeleted {
+		i--
+		if m.AllowDeleted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsOldest {
 		i--
@@ -1060,6 +1092,15 @@ func (m *HoldGarbageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
+	if len(m.IgnoredStandbys) > 0 {
+		for iNdEx := len(m.IgnoredStandbys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IgnoredStandbys[iNdEx])
+			copy(dAtA[i:], m.IgnoredStandbys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IgnoredStandbys[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.Release {
 		i--
 		if m.Release {
@@ -1155,6 +1196,16 @@ func (m *HoldGarbageResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasHeldGarbage {
+		i--
+		if m.HasHeldGarbage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HasEnded {
 		i--
 		if m.HasEnded {
@@ -1228,6 +1279,9 @@ func (m *PutVersionRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsOldest {
+		n += 2
+	}
+	if m.AllowDeleted {
 		n += 2
 	}
 	if m.StandbyWriterId != 0 {
@@ -1429,6 +1483,12 @@ func (m *HoldGarbageRequest) SizeVT() (n int) {
 	if m.Release {
 		n += 2
 	}
+	if len(m.IgnoredStandbys) > 0 {
+		for _, s := range m.IgnoredStandbys {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.HistoryId != 0 {
 		n += 10
 	}
@@ -1456,6 +1516,9 @@ func (m *HoldGarbageResponse) SizeVT() (n int) {
 		}
 	}
 	if m.HasEnded {
+		n += 2
+	}
+	if m.HasHeldGarbage {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1754,6 +1817,26 @@ func (m *PutVersionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOldest = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowDeleted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowDeleted = bool(v != 0)
 		case 29:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StandbyWriterId", wireType)
@@ -3039,6 +3122,38 @@ func (m *HoldGarbageRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Release = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoredStandbys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IgnoredStandbys = append(m.IgnoredStandbys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
@@ -3203,6 +3318,26 @@ func (m *HoldGarbageResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasEnded = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHeldGarbage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHeldGarbage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

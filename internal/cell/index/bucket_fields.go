@@ -65,6 +65,9 @@ type combinedFields struct {
 	promotionTime time.Duration
 	// firstUploadRole is the result of getFirstUploadRole.
 	firstUploadRole uint64
+	// No other bucket has owned the locations while the demotion count rose from returnedFromRole to returnedToRole,
+	// because each of those cutovers was canceled. Both are 0 before roleProtocolVersion.
+	returnedFromRole, returnedToRole uint64
 }
 
 // localFields describe one partition. Their sequences and times are never compared with those of another.
@@ -81,6 +84,8 @@ type localFields struct {
 	standbyHolds standbyHolds
 	// deletedStandby is written only in the first partition, from roleProtocolVersion on.
 	deletedStandby deletedStandby
+	// recoveries is zero before recoveryRecordProtocolVersion.
+	recoveries recoveryRecord
 	// lastMerge keeps apart the key ranges that have been separate partitions.
 	lastMerge mergeRecord
 	rows      rowEncoding

@@ -109,6 +109,7 @@ func TestEveryLocalFieldHasARuleForAMerge(t *testing.T) {
 		"lastDisownedChunk":   perKeyRange,
 		"standbyHolds":        "the lower sequence of each standby",
 		"deletedStandby":      "that of the lower side, because only the first partition answers for it",
+		"recoveries":          "mergeRecoveries",
 		"lastMerge":           "replaced, with the ranges of both sides",
 		"rows":                migrated,
 		"firstKeyedIDChunk":   migrated,

@@ -72,6 +72,7 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 	if r.hasProtocolV6Fields() {
 		buffer = r.finishedRestore.encode(r.reservedRestore.encode(r.lastMerge.encode(buffer)))
 		buffer = r.deletedStandby.encode(appendField(buffer, []byte(r.standbyHolds)))
+		buffer = appendInteger(appendInteger(r.recoveries.encode(buffer), r.returnedFromRole), r.returnedToRole)
 	}
 	switch {
 	case r.hasBeenSplit:
@@ -89,7 +90,7 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 
 func (r *bucketRecord) hasProtocolV6Fields() bool {
 	return r.lastMerge.sequence != 0 || r.reservedRestore.id != 0 || r.finishedRestore.id != 0 ||
-		len(r.standbyHolds) > 0 || r.deletedStandby.generation != 0
+		len(r.standbyHolds) > 0 || r.deletedStandby.generation != 0 || !r.recoveries.isZero() || r.returnedToRole != 0
 }
 
 // These flags share a byte with the rowEncoding.
@@ -172,6 +173,7 @@ func (r *bucketRecord) decode(encoded []byte) error {
 		r.lastMerge = d.readMergeRecord()
 		r.reservedRestore, r.finishedRestore = d.readRestoreReference(), d.readRestoreReference()
 		r.standbyHolds, r.deletedStandby = d.readField(), d.readDeletedStandby()
+		r.recoveries, r.returnedFromRole, r.returnedToRole = d.readRecoveryRecord(), d.readUnsigned(), d.readUnsigned()
 	}
 	if d.hasMore() {
 		r.delivered = d.readDeliveredRange()

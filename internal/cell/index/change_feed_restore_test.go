@@ -21,7 +21,8 @@ func TestCopyThatAppliesEachChangeFollowsARestoreOfTheNullVersion(t *testing.T) 
 		if change.Kind == pb.Change_DELETE {
 			copied.deleteObject(change.Key, change.VersionId)
 		} else if change.Version != nil {
-			copied.putVersion(&pb.PutVersionRequest{Version: change.Version, AcceptFreedLocations: true})
+			copied.putVersion(
+				&pb.PutVersionRequest{Version: change.Version, AcceptFreedLocations: true, AllowDeleted: true})
 		}
 	}
 	require.Equal(t, "earlier", string(copied.exportVersions()[0].Location))

@@ -62,6 +62,9 @@ func (b *bucketWriter) updateConfiguration(update configurationUpdate) error {
 func (b *bucketWriter) writeConfiguration(next *cellindexv1.BucketConfiguration) error {
 	if b.isStandby() && next.Standby == nil {
 		b.dateRoleChange()
+		if err := b.recordReturnedRole(); err != nil {
+			return err
+		}
 	}
 	hadDroppedGarbage := b.hasDroppedGarbage()
 	b.copySettings(next)

@@ -56,6 +56,7 @@ func (d *bucketDeletion) apply() error {
 func (d *bucketDeletion) markDeleted() error {
 	d.exists, d.isClosed, d.modified = false, false, true
 	d.recordStandbyDeletion()
+	d.recordDeletedGeneration()
 	d.recordBucketChange(cellindexv1.Change_BUCKET_DELETED, nil)
 	d.recordStateChange()
 	return nil

@@ -196,6 +196,7 @@ type bucketWriter struct {
 	revision         Revision
 	clocks           VoterClocks
 	demotionCheck    demotionCheck
+	historyID        uint64
 	// changeTime is the span time with its jumps.
 	changeTime           time.Duration
 	hasDefaultChangeFeed bool
@@ -227,6 +228,9 @@ func (b *bucketWriter) setScope(scope Scope) {
 	b.wallTimeMs, b.minIdentifier = scope.WallTime.UnixMilli(), scope.MinIdentifier
 	b.identifierClass, b.protocolVersion = scope.IdentifierClass, scope.ProtocolVersion
 	b.isRegionUpgraded, b.rows = scope.IsRegionUpgraded, b.selectRowEncoding(scope.ProtocolVersion)
+	if b.historyID = scope.HistoryID; b.hasLostAllRows {
+		b.recordIntactHistory()
+	}
 }
 
 // set writes a value that was appended to valueBuffer.

@@ -46,6 +46,9 @@ func AddHandover(
 	current *cellindexv1.Handovers, key routing.Key, request *cellindexv1.RecordHandoverRequest,
 ) *cellindexv1.Handovers {
 	position, isFound := searchHandover(current.GetListed(), key)
+	if request.IsReceived {
+		return addReceivedBucket(current, key, request)
+	}
 	if findUnlistedEpoch(current, request.Account) != 0 ||
 		(isFound && current.Listed[position].DemotionCount >= request.DemotionCount) {
 		return current
@@ -57,6 +60,7 @@ func AddHandover(
 	}
 	listed[position] = &cellindexv1.Handover{
 		BucketHash: getBucketHash(key), DemotionCount: request.DemotionCount, HistoryIds: request.HistoryIds,
+		IsReceived: listed[position].GetIsReceived(),
 	}
 	if !request.IsUnlisted && (&cellindexv1.Handovers{Listed: listed}).SizeVT() <= maxHandoversSize {
 		next.Listed = listed

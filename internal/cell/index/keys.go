@@ -27,6 +27,7 @@ import (
 //	import      none                            importRecord
 //	import      0x00                            importTally
 //	import      shifted key, 0x00, version ID   alias: a sequence
+//	import      shifted key, 0x00, 0xf5, ID     versionReceipt, under the rules of an alias
 //	import      0xff, offset, partition         claims; see import_claims.go
 //	config.     none                            BucketConfiguration in the protobuf wire format
 //	part        upload suffix, part number      partRecord; manifest at number 0

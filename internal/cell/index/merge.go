@@ -78,6 +78,7 @@ func (b *bucketReader) checkIsMergeable(scope *Scope) error {
 func (b *bucketWriter) addRecord(upper *bucketReader, scope Scope, sides [2]MergedSide) error {
 	ranges := append(b.listMergedRanges(b.getPartition(), sides[0].ResumeTime),
 		upper.listMergedRanges(upper.getPartition(), sides[1].ResumeTime)...)
+	b.recoveries = b.mergeRecoveries(upper)
 	b.addCombinedFields(&upper.bucketRecord)
 	b.end, b.modified = upper.end, true
 	b.lastDisownedChunk = max(b.lastDisownedChunk, upper.lastDisownedChunk)

@@ -12,7 +12,7 @@ func init() {
 	defineRead(checkListObjects, estimateListingCost, CurrentTime, fromView(answerListObjects))
 	defineRead(checkListObjectVersions, estimateListingCost, CurrentTime, fromBucket(answerListObjectVersions))
 	defineRead(checkGetObjectTagging, estimateLookupCost, CurrentTime, fromBucket(answerGetObjectTagging))
-	defineRead(checkNamesOnly, estimateLookupCost, LoggedTime, fromSettings(answerGetBucket))
+	defineRead(checkNamesOnly, estimateLookupCost, LoggedTime, addDeletedHistory(fromSettings(answerGetBucket)))
 	defineRead(checkNamesOnly, estimateLookupCost, CurrentTime, fromBucket(answerGetBucketUsage))
 	defineRead(checkNamesOnly, estimateLookupCost, CurrentTime, fromSettings(answerGetObjectLockConfiguration))
 	defineRead(checkGetBucketConfiguration, estimateFullPageCost, CurrentTime,

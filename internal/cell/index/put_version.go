@@ -36,6 +36,9 @@ func estimatePutVersionCost(request *cellindexv1.PutVersionRequest) int {
 
 // prefetchPutVersion reads only as many parts as the request is charged for. updateInPlace compares no others.
 func prefetchPutVersion(bucket bucketReader, request *cellindexv1.PutVersionRequest) {
+	if !bucket.isStandby() {
+		_, _, _ = bucket.reader.Get(bucket.encodeReceiptKey(request.Version))
+	}
 	stored, err := bucket.findEntry(request.Version.Key, GetVersionID(request.Version))
 	if err == nil && stored.partCount == int64(len(request.Version.Parts)) {
 		_, _ = bucket.readPartRows(request.Version.Key, &stored.version)
@@ -71,12 +74,22 @@ func (b *bucketWriter) putVersion(request *cellindexv1.PutVersionRequest) (_ *ce
 	put.next.found, put.next.isNull, put.next.isDeleteMarker = true, id == nullVersionID, request.Version.DeleteMarker
 	b.attributeBuffer = put.next.importContent(request.Version, b.attributeBuffer)[:0]
 
+	receipt, err := put.readReceipt()
+	if err != nil {
+		return nil, err
+	}
 	result, isSuperseded := &put.stored, put.isSuperseded()
+	if !isSuperseded && put.isDeleted(receipt) {
+		return nil, cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+			"version %s of key %s has been removed since an earlier PutVersion, when it had write_id %d: "+
+				"set allow_deleted to store it again", quoteVersionID(id), quoteValue(put.key), receipt.writeID)
+	}
 	if !isSuperseded {
 		if result, err = &put.next, put.storeVersion(); err != nil {
 			return nil, err
 		}
 	}
+	put.writeReceipt(receipt, result)
 	return (&cellindexv1.PutVersionResponse{
 		VersionId: id, WriteId: int64(result.writeID()), LastModifiedMs: result.lastModifiedMs,
 		IsSuperseded: isSuperseded, IsOrderAssumed: put.isOrderAssumed,

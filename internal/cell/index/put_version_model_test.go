@@ -101,7 +101,7 @@ func (e *modelEntry) describe(writeID int) *pb.ObjectVersion {
 
 func (c *comparison) compareVersionPut(t *rapid.T) {
 	next, writeID := c.drawVersionPut(t)
-	request := &pb.PutVersionRequest{Version: next.describe(writeID), AcceptFreedLocations: true}
+	request := &pb.PutVersionRequest{Version: next.describe(writeID), AcceptFreedLocations: true, AllowDeleted: true}
 	stored := c.findEntry(next.key, next.id)
 	isRepetition := stored != nil && stored.getWriteID() == writeID
 	keepsContent := isRepetition && maps.Equal(stored.extents, next.extents)

@@ -148,7 +148,7 @@ func TestPutVersionRefusesFreedLocations(t *testing.T) {
 		f := newFixture(t)
 		f.enableVersioning()
 		described.WriteId, described.LastModifiedMs = 5, 1e12
-		request := &pb.PutVersionRequest{Version: described}
+		request := &pb.PutVersionRequest{Version: described, AllowDeleted: true}
 		f.putVersion(request)
 		f.putObject("other", "unrelated")
 		f.deleteObject("other", f.getObject("other", "").VersionId)
@@ -162,7 +162,7 @@ func TestPutVersionRefusesFreedLocations(t *testing.T) {
 		records := f.fetchGarbage(0)
 		f.requireRejection(
 			pb.Error_LOCATION_COLLECTED,
-			&pb.PutVersionRequest{Version: described, AcceptFreedLocations: true},
+			&pb.PutVersionRequest{Version: described, AcceptFreedLocations: true, AllowDeleted: true},
 		)
 		f.acknowledgeGarbage(records...)
 		f.requireRejection(pb.Error_LOCATION_COLLECTED, request)

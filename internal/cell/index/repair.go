@@ -1,6 +1,8 @@
 package index
 
 import (
+	"cmp"
+
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
@@ -9,8 +11,9 @@ import (
 type Repair struct {
 	partition routing.Span
 	counted   usage
-	// required is set only if the partition has no record.
-	required rowRequirements
+	// These are set only if the partition has no record. Its garbage chunks can be in the stream of another.
+	required    rowRequirements
+	hasReleases bool
 }
 
 // PlanRepair counts the rows of a partition that NeedsRepair. No call changes them until ApplyRepair.
@@ -23,7 +26,10 @@ func PlanRepair(view kv.Reader, partition routing.Span, pause PauseFunc) (*Repai
 	counted, err := bucket.countUsage(partition, pause)
 	repair := &Repair{partition: partition, counted: counted}
 	if err == nil && !bucket.isStored() {
+		var releaseErr error
+		repair.hasReleases, releaseErr = hasRows(view, encodeSpanRange(releaseKeyspace, partition))
 		repair.required, err = scanRowRequirements(view, partition, pause)
+		err = cmp.Or(err, releaseErr)
 	}
 	return repair, err
 }
@@ -45,7 +51,7 @@ func (e *Evaluator) ApplyRepair(transaction kv.Transaction, scope Scope, repair 
 	}
 	if !bucket.isStored() && partition.IsPartial() {
 		bucket.lacksState = true
-		bucket.hasLostAllRows = bucket.hasLostAllRows || repair.counted == usage{}
+		bucket.hasLostAllRows = bucket.hasLostAllRows || (repair.counted == usage{} && !repair.hasReleases)
 		bucket.storeRowRequirements(repair.required)
 	}
 	bucket.lastMerge.encodedRanges = nil // They can lack some of the keys.

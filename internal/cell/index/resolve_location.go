@@ -2,10 +2,12 @@ package index
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // resolveLocation reads only what belongs to the request's key.
@@ -52,8 +54,12 @@ func resolveLocation(
 				return response.Envelope(), err
 			}
 		}
+		// A standby can have the only reference.
+		if request.HistoryId != scope.HistoryID && bucket.holdsLostWrites(scope.HistoryID) {
+			return response.Envelope(), nil
+		}
 		// The bucket ID has survived in other partitions, so the caller cannot detect this loss itself.
-		if bucket.hasLostAllRows && request.HistoryId != scope.HistoryID {
+		if request.HistoryId != scope.HistoryID && bucket.canPrecedeLossOfAllRows(request.Key, request.HistoryId) {
 			return nil, cellindexv1.Errorf(cellindexv1.Error_NO_SUCH_BUCKET,
 				"bucket %q has lost a partition, whose locations a restore or an import can reference again: "+
 					"history_id is %d, expected %d", request.Bucket, request.HistoryId, scope.HistoryID)
@@ -64,6 +70,12 @@ func resolveLocation(
 			return nil, err
 		}
 		response.State = cellindexv1.ResolveLocationResponse_UNREFERENCED
+		response.IsBucketKnown = bucket.isGenerationKnown(id.generation)
+	case scope.HistoryID != 0 && request.HistoryId == 0 &&
+		request.WriteDeadline > int64(scope.ForeignHistoryTime+ownership.MaxDeadlineDistance):
+		// That of a lost history can be years ahead. Only its ID proves that the write cannot commit here.
+		return nil, newInvalidArgument("write_deadline is %d, which is more than %v ahead of the span time, and "+
+			"history_id is 0, expected that of the write", request.WriteDeadline, ownership.MaxDeadlineDistance)
 	}
 	return response.Envelope(), nil
 }
@@ -97,4 +109,23 @@ func (b *bucketReader) findLocationState(key string, location []byte) (*location
 		return state, err
 	}
 	return state, b.findReleasesWithoutKey(0, endOfChunks, states)
+}
+
+// addDeletedHistory lets the collector of a deleted bucket notice a recovery, whose lost writes it must resolve.
+func addDeletedHistory(answer answerFunc[*cellindexv1.GetBucketRequest]) answerFunc[*cellindexv1.GetBucketRequest] {
+	return func(
+		r *Reader, view kv.Reader, scope Scope, request *cellindexv1.GetBucketRequest,
+	) (*cellindexv1.Response, error) {
+		response, err := answer(r, view, scope, request)
+		if scope.HistoryID == 0 || !errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) {
+			return response, err
+		}
+		var bucket bucketReader
+		if loadErr := bucket.load(view, scope.getPartition()); loadErr != nil || bucket.generation == 0 {
+			return nil, cmp.Or(loadErr, err)
+		}
+		failure := cellindexv1.AsError(err).CloneVT()
+		failure.DeletedHistoryId = scope.HistoryID
+		return nil, failure
+	}
 }

@@ -78,6 +78,8 @@ func (r *bucketRecord) getFirstUploadRole() uint64 {
 func (r *bucketRecord) addRoleChanges(other *bucketRecord) {
 	firstUploadRole := max(r.getFirstUploadRole(), other.getFirstUploadRole())
 	r.demotionCount = max(r.demotionCount, other.demotionCount)
+	r.returnedFromRole = max(r.returnedFromRole, other.returnedFromRole)
+	r.returnedToRole = max(r.returnedToRole, other.returnedToRole)
 	if r.promotionTime = max(r.promotionTime, other.promotionTime); r.promotionTime != 0 {
 		r.firstUploadRole = firstUploadRole
 	}

@@ -7,13 +7,15 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // A standby references the locations that its source has released by changes which it lacks. Its replicator
 // therefore keeps a hold in each partition of the source.
 //
-// Invariant: FetchGarbage delivers no chunk above the sequence of a hold. A hold ends only if its standby has every
-// change, or by a request that names it. No time, limit or setting ends one, and a later bucket inherits it.
+// Invariant: FetchGarbage delivers no chunk above the sequence of a hold, and ResolveLocation frees no lost write until
+// every hold has advanced in the present history. A hold ends only if its standby has every change, or by a request
+// that names it. No time, limit or setting ends one, and a later bucket inherits it.
 
 const (
 	standbyHoldProtocolVersion = peerpb.ProtocolV6
@@ -28,6 +30,9 @@ type standbyHold struct {
 	sequence sequence
 	// advanceTime is the elapsed time at which sequence was set.
 	advanceTime time.Duration
+	// historyMark is the first mark of the hold in historyID, the history of its last call, or endOfChunks.
+	historyID   uint64
+	historyMark sequence
 }
 
 // standbyHolds is a list of encoded holds, which a write of an object need not decode.
@@ -35,7 +40,9 @@ type standbyHolds []byte
 
 func (h standbyHolds) decode() (holds []standbyHold) {
 	for d := (decoder{remaining: h}); d.hasMore() && !d.failed; {
-		holds = append(holds, standbyHold{d.readString(), d.readSequence(), time.Duration(d.readInteger())})
+		holds = append(holds, standbyHold{
+			d.readString(), d.readSequence(), time.Duration(d.readInteger()), d.readUnsigned(), d.readSequence(),
+		})
 	}
 	return holds
 }
@@ -43,6 +50,7 @@ func (h standbyHolds) decode() (holds []standbyHold) {
 func encodeStandbyHolds(holds []standbyHold) (encoded standbyHolds) {
 	for _, hold := range holds {
 		encoded = appendInteger(appendInteger(appendField(encoded, hold.standby), hold.sequence), hold.advanceTime)
+		encoded = appendInteger(appendInteger(encoded, hold.historyID), hold.historyMark)
 	}
 	return encoded
 }
@@ -72,6 +80,10 @@ func (h standbyHolds) mergeHolds(other standbyHolds, elapsedTime time.Duration) 
 		}
 		merged[index].sequence = min(merged[index].sequence, hold.sequence)
 		merged[index].advanceTime = min(merged[index].advanceTime, hold.advanceTime, elapsedTime)
+		merged[index].historyMark = max(merged[index].historyMark, hold.historyMark)
+		if merged[index].historyID != hold.historyID {
+			merged[index].historyMark = endOfChunks
+		}
 	}
 	return merged
 }
@@ -94,18 +106,55 @@ func (h standbyHolds) findStoppedStandby(end time.Duration) string {
 	return ""
 }
 
-// findLastReplicatedChunk returns the highest chunk that no standby holds.
-func (r *bucketRecord) findLastReplicatedChunk() sequence {
+// findLastReplicatedChunk returns the highest chunk that no other standby holds.
+func (r *bucketRecord) findLastReplicatedChunk(ignoredStandbys ...string) sequence {
 	last := endOfChunks
 	for _, hold := range r.standbyHolds.decode() {
-		last = min(last, hold.sequence)
+		if !slices.Contains(ignoredStandbys, hold.standby) {
+			last = min(last, hold.sequence)
+		}
 	}
 	return last
 }
 
+// holdsLostWrites reports whether a standby can have a write that the history with historyID lacks.
+func (r *bucketRecord) holdsLostWrites(historyID uint64) bool {
+	return slices.ContainsFunc(r.standbyHolds.decode(), func(hold standbyHold) bool {
+		return hold.historyID != historyID || hold.sequence < hold.historyMark
+	})
+}
+
+// isMarkValid is false for a mark from before a merge, which says nothing about the sequences of the other side.
+func (r *bucketRecord) isMarkValid(mark sequence) bool {
+	return mark > r.lastMerge.sequence && mark <= r.lastSequence
+}
+
 func checkHoldGarbage(m *cellindexv1.HoldGarbageRequest) error {
-	return cmp.Or(checkKey(m.Key), checkSize("standby", len(m.Standby), 1, maxStandbySourceSize),
-		checkText("standby", m.Standby, maxStandbySourceSize))
+	if m.Release && m.Standby == "" {
+		return newInvalidArgument("standby is empty, expected a name with release")
+	}
+	return cmp.Or(checkKey(m.Key), checkText("standby", m.Standby, maxStandbySourceSize),
+		checkRange("the length of ignored_standbys", int64(len(m.IgnoredStandbys)), 0, maxStandbyHoldCount))
+}
+
+// findHeldGarbage answers the replicator of a standby that has standbys itself. Its removals write garbage too.
+func (b *bucketWriter) findHeldGarbage(
+	request *cellindexv1.HoldGarbageRequest, response *cellindexv1.HoldGarbageResponse,
+) error {
+	mark := sequence(request.ReplicatedMark)
+	if !b.isMarkValid(mark) {
+		mark = b.lastSequence
+	}
+	replicated := b.findLastReplicatedChunk(request.IgnoredStandbys...)
+	if response.Mark = uint64(mark); replicated >= mark {
+		return nil
+	}
+	response.HasHeldGarbage = b.pendingGarbageCount > 0 && replicated < b.pendingChunk && b.pendingChunk <= mark
+	return b.visitStreams(func(stream routing.Position) error {
+		isFound, err := hasRows(b.reader, encodeChunkRange(stream, replicated+1, mark+1))
+		response.HasHeldGarbage = response.HasHeldGarbage || isFound
+		return err
+	})
 }
 
 // holdGarbage also accepts a deleted bucket, which gets no new hold.
@@ -115,9 +164,13 @@ func (b *bucketWriter) holdGarbage(request *cellindexv1.HoldGarbageRequest) (*ce
 	}
 	response := &cellindexv1.HoldGarbageResponse{EndKey: b.end, EarlierHolds: b.standbyHolds.listStandbys()}
 	holds, mark := b.standbyHolds.decode(), sequence(request.ReplicatedMark)
-	index := findStandbyHold(holds, request.Standby)
-	// A mark from before a merge says nothing about the sequences of the other side.
-	isMarkValid := mark > b.lastMerge.sequence && mark <= b.lastSequence
+	if request.Standby == "" {
+		if err := b.findHeldGarbage(request, response); err != nil {
+			return nil, err
+		}
+		return response.Envelope(), nil
+	}
+	index, isMarkValid := findStandbyHold(holds, request.Standby), b.isMarkValid(mark)
 	// Garbage takes a sequence, and a deleted bucket's mark does not. So this standby references no location.
 	if request.Release || (!b.exists && (index < 0 || (isMarkValid && mark == b.lastSequence))) {
 		b.standbyHolds, b.modified = b.standbyHolds.removeHold(request.Standby), b.modified || index >= 0
@@ -130,14 +183,21 @@ func (b *bucketWriter) holdGarbage(request *cellindexv1.HoldGarbageRequest) (*ce
 			b.name, len(holds), holds[0].standby)
 	}
 	if index < 0 {
-		index, holds = len(holds), append(holds, standbyHold{standby: request.Standby, advanceTime: b.spanTime})
+		index = len(holds)
+		holds = append(holds, standbyHold{standby: request.Standby, advanceTime: b.spanTime, historyMark: endOfChunks})
 	}
-	if isMarkValid && mark > holds[index].sequence {
-		holds[index].sequence, holds[index].advanceTime = mark, b.spanTime
+	hold := &holds[index]
+	// A mark of a lost history can be above the sequences of later garbage.
+	isInHistory := hold.historyID == b.historyID && hold.historyMark != endOfChunks
+	if isMarkValid && isInHistory && mark > hold.sequence {
+		hold.sequence, hold.advanceTime = mark, b.spanTime
 	}
-	b.standbyHolds, b.modified = encodeStandbyHolds(holds), true
 	if response.Mark = uint64(b.lastSequence); b.exists {
 		response.Mark = uint64(b.allocateSequence())
 	}
+	if !isInHistory {
+		hold.historyID, hold.historyMark = b.historyID, sequence(response.Mark)
+	}
+	b.standbyHolds, b.modified = encodeStandbyHolds(holds), true
 	return response.Envelope(), nil
 }

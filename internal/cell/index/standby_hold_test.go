@@ -118,3 +118,19 @@ func TestFurtherStandbyReplacesNoHold(t *testing.T) {
 	f.mergeAll()
 	require.Len(t, f.readRecord("").standbyHolds.decode(), maxStandbyHoldCount)
 }
+
+func TestLostWriteIsHeldUntilTheStandbyHasCaughtUpWithTheRecovery(t *testing.T) {
+	f := newHoldFixture(t)
+	f.scope.Time += time.Hour
+	lostMark := f.holdGarbage("k", "east", f.holdGarbage("k", "east", 0))
+	f.requireResolution(pb.ResolveLocationResponse_UNREFERENCED, "k", 0)
+	f.recoverCell(0, f.copyCell(0))
+	f.requireResolution(pb.ResolveLocationResponse_UNREFERENCED, "k", f.spans[0].historyID)
+	var mark uint64
+	for range 2 {
+		mark = f.holdGarbage("k", "east", lostMark)
+		f.requireResolution(pb.ResolveLocationResponse_PENDING, "k", 0)
+	}
+	f.holdGarbage("k", "east", mark)
+	f.requireResolution(pb.ResolveLocationResponse_UNREFERENCED, "k", 0)
+}

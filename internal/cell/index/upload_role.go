@@ -7,7 +7,8 @@ import (
 // No other region sees an open upload, although a part can have the location of a version.
 //
 // Invariant: after a demotion, an upload neither gains a part nor completes. Its abort frees the parts only while
-// the bucket has the versions that the next owner has received, which keep FetchGarbage from delivering theirs.
+// the bucket has the versions that the next owner has received, which keep FetchGarbage from delivering theirs, or
+// if the bucket has become the owner again with those versions.
 
 // selectUploadRole returns the uploadRecord.role of a new upload.
 func (b *bucketWriter) selectUploadRole() uint64 {
@@ -46,10 +47,28 @@ func (b *bucketReader) hasHandedOverVersions() (bool, error) {
 	return stored.GetStandby().GetEarlierGarbage() != cellindexv1.BucketStandby_DROP, err
 }
 
+// recordReturnedRole precedes a promotion.
+func (b *bucketWriter) recordReturnedRole() error {
+	isReturned, err := b.hasHandedOverVersions()
+	if !isReturned || b.standbyWriterID == lostWriterID || b.demotionCount == 0 ||
+		b.protocolVersion < roleProtocolVersion {
+		return err
+	}
+	if b.returnedToRole != b.demotionCount-1 {
+		b.returnedFromRole = b.demotionCount - 1
+	}
+	b.returnedToRole = b.demotionCount
+	return err
+}
+
 // newAbortedParts returns the garbage item for the parts of upload.
 func (r *bucketRecord) newAbortedParts(key []byte, upload *uploadRecord, hasHandedOverVersions bool) garbageItem {
 	item := garbageItem{key: key, upload: upload.sequence, records: upload.parts, generation: unownedGeneration}
-	if count := r.countDemotionsSince(upload); count == 0 || (count == 1 && hasHandedOverVersions) {
+	role := r.demotionCount - r.countDemotionsSince(upload)
+	if r.returnedFromRole <= role && role < r.returnedToRole {
+		role = r.returnedToRole
+	}
+	if role == r.demotionCount || (role+1 == r.demotionCount && hasHandedOverVersions) {
 		item.generation = r.getUploadGeneration(string(key), upload.sequence)
 	}
 	return item

@@ -24,6 +24,7 @@ func TestUploadEndsWithTheRoleUnderWhichItBegan(t *testing.T) {
 			id := f.uploadParts(parts)
 			f.scope.ProtocolVersion = max(f.scope.ProtocolVersion, versions[1])
 			f.cutOver()
+			f.setEarlierGarbage(pb.BucketStandby_DROP)
 			f.scope.ProtocolVersion = versions[2]
 			f.executeRequest(newPromotion())
 			f.moveToNewStore()
@@ -63,4 +64,30 @@ func TestAbortInAStandbyFreesNoLocationOfTheNewOwner(t *testing.T) {
 		}
 		require.Equal(t, []string{"own"}, f.listGarbageLocations())
 	}
+}
+
+func TestAbortAfterCanceledCutoversFreesTheParts(t *testing.T) {
+	f := newSplitFixture(t)
+	f.splitAt("g")
+	cancelCutover := func(garbage ...pb.BucketStandby_EarlierGarbage) {
+		writerID := uint64(0)
+		for _, value := range garbage {
+			demotion := newDemotion()
+			demotion.IfWriterId, demotion.Standby.EarlierGarbage, writerID = writerID, value, testWriterID
+			f.executeRequest(demotion)
+		}
+		f.executeRequest(newPromotion())
+	}
+	ids := []string{f.uploadParts(map[int32]string{1: "before a claim"})}
+	cancelCutover(pb.BucketStandby_WITHHOLD)
+	cancelCutover(pb.BucketStandby_WITHHOLD, pb.BucketStandby_DELIVER, pb.BucketStandby_DROP)
+	f.putObject("k", "shared")
+	ids = append(ids, f.uploadParts(map[int32]string{1: "shared", 2: "own"}))
+	cancelCutover(pb.BucketStandby_WITHHOLD)
+	cancelCutover(pb.BucketStandby_WITHHOLD, pb.BucketStandby_DELIVER)
+	f.mergeAll()
+	for _, id := range ids {
+		f.executeRequest(&pb.AbortMultipartUploadRequest{Key: "k", UploadId: id})
+	}
+	require.Equal(t, []string{"own"}, f.listGarbageLocations())
 }

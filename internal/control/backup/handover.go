@@ -26,6 +26,10 @@ var errUpgradeIsUnfinished = cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_F
 // RecordHandover serves an authorized and valid call of cellindexv1.BulkServiceServer. A refusal is
 // PRECONDITION_FAILED, and every other error UNAVAILABLE.
 func (s *Service) RecordHandover(ctx context.Context, request *cellindexv1.RecordHandoverRequest) error {
+	// A region is a copy from its first routing map on, so no other cutover waits for its destination's control cell.
+	if request.IsReceived && !s.isRestoredCopy() {
+		return nil
+	}
 	leader, err := s.findControlLeader(ctx, s.config.Maps.Current())
 	if err == nil {
 		_, err = leader.CommitHandover(ctx, request)
@@ -44,11 +48,15 @@ func (s *Service) RecordHandover(ctx context.Context, request *cellindexv1.Recor
 		"the handover of bucket %q is not recorded: %s", request.Bucket, grpcstatus.Convert(err).Message())
 }
 
+func (s *Service) isRestoredCopy() bool {
+	return peerpb.ReadSettings(s.config.Maps.Current().ControlBackup()).Retention.GetSourceBackupUrl() != ""
+}
+
 // checkMayHandOver refuses a region with a node that would ignore the handover, or that does not own its locations.
 func (o Observation) checkMayHandOver(
 	settings *cellindexv1.RetentionSettings, request *cellindexv1.RecordHandoverRequest,
 ) error {
-	if settings.SourceBackupUrl != "" && !request.IsOverwritten {
+	if settings.SourceBackupUrl != "" && !request.IsOverwritten && !request.IsReceived {
 		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED, "the region is a restored copy of region "+
 			"%s, which owns the locations until 'cellindex garbage resume'", settings.SourceRegionId)
 	}
@@ -74,8 +82,8 @@ func (s *Service) CommitHandover(ctx context.Context, request *cellindexv1.Recor
 	}
 	key := s.config.Maps.Current().Hasher().Key(request.Account, request.Bucket)
 	// In a restored copy, an unlisted account can cover a cutover that must be refused.
-	isCopy := peerpb.ReadSettings(s.config.Maps.Current().ControlBackup()).Retention.GetSourceBackupUrl() != ""
-	if durable := s.durableHandovers.Load(); !isCopy && index.AddHandover(durable, key, request) == durable {
+	durable := s.durableHandovers.Load()
+	if !s.isRestoredCopy() && index.AddHandover(durable, key, request) == durable {
 		return nil
 	}
 	o, err := s.commitSettings(ctx, leadership,

@@ -35,6 +35,7 @@ func newRestoredRetention(
 	newest.Revision++
 	newest.BackupUrl, newest.GarbagePaused, newest.GarbageGracePeriod = "", true, durationpb.New(gracePeriod)
 	newest.ReplacedBackups, newest.ControlEpoch = nil, 0 // They belong to another region.
+	index.ForgetReceivedBuckets(newest.Handovers)
 	newest.EarlierSources = backup.ListSources(newest)
 	newest.SourceRegionId, newest.SourceBackupUrl = source.RegionID(), backupURL
 	newest.SourceCopyTime = backup.FindCopyTime(listEnds(cells))

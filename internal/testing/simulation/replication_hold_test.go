@@ -101,12 +101,89 @@ func TestPromotedStandbyFreesNoLocationOfItsOwnStandby(t *testing.T) {
 		onward := p.reverse()
 		onward.Destination = startRegion(t, Config{Seed: 2}).NewClient(ClientHosts[1])
 		onward.catchUp()
-		require.False(t, onward.isStandbyHeld(), "the owner knows only its own standby")
 		require.NoError(t, p.run(t.Context(), replication.CutOver))
 		onward.putLocation("k", "later")
 		require.Empty(t, onward.collectSourceGarbage())
 		onward.catchUp()
 		require.True(t, onward.isStandbyHeld())
 		require.Equal(t, []string{"replicated"}, onward.collectSourceGarbage())
+	})
+}
+
+// startChain replicates the pair's destination to a third region.
+func (p regionPair) startChain() (onward regionPair) {
+	p.putLocation("k", "first")
+	p.catchUp()
+	onward = p.reverse()
+	onward.Destination = startRegion(p.t, Config{Seed: 2}).NewClient(ClientHosts[1])
+	onward.catchUp()
+	require.True(p.t, onward.isStandbyHeld())
+	return onward
+}
+
+func TestOwnerFreesNoLocationOfTheStandbyOfItsStandby(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		onward := p.startChain()
+		p.putLocation("k", "second")
+		p.catchUp()
+		require.Empty(t, p.collectSourceGarbage())
+		onward.catchUp()
+		p.putLocation("k", "third")
+		p.catchUp()
+		require.Equal(t, []string{"first"}, p.collectSourceGarbage())
+
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		require.Empty(t, p.collectSourceGarbage())
+		p.Destination = onward.Destination
+		p.releaseHold()
+		require.Equal(t, []string{"second"}, p.collectSourceGarbage())
+	})
+}
+
+func TestFollowersOfAChainLetTheOwnerFreeItsGarbage(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		p.startChain().follow()
+		stop := p.follow()
+		p.putLocation("k", "second")
+		time.Sleep(25 * time.Second)
+		require.Equal(t, []string{"first"}, p.collectSourceGarbage())
+		require.ErrorIs(t, stop(), context.Canceled)
+		p.putLocation("k", "third")
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		require.Equal(t, []string{"second"}, p.collectSourceGarbage())
+	})
+}
+
+func TestRunAfterAChangeOfSettingsStoresItsCursor(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		p.catchUp()
+		p.callSource(&pb.PutBucketVersioningRequest{Enabled: true})
+		p.putLocation("k", "A")
+		for _, expected := range []int64{1, 0} {
+			progress, err := replication.Run(t.Context(), p.Config)
+			require.NoError(t, err)
+			require.Equal(t, expected, progress.WriteCount)
+		}
+	})
+}
+
+func TestFollowerAppliesTheLastDeletionsAfterAnInterruption(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		p.putLocation("k", "replicated")
+		stop := p.follow()
+		time.Sleep(2 * time.Second)
+		PowerOff(p.destination.Machines...)
+		time.Sleep(20 * time.Second)
+		p.callSource(&pb.DeleteObjectRequest{Key: "k"})
+		p.callSource(&pb.DeleteBucketRequest{})
+		require.Empty(t, p.collectSourceGarbage())
+		for _, machine := range p.destination.Machines {
+			machine.Start()
+		}
+		p.destination.WaitUntilHealthy()
+		time.Sleep(15 * time.Second)
+		require.ErrorIs(t, stop(), context.Canceled)
+		require.Empty(t, p.exportLines(p.Destination)[1:])
+		require.Equal(t, []string{"replicated"}, p.collectSourceGarbage())
 	})
 }

@@ -200,8 +200,8 @@ PartitionWithoutARecordHasNoBucket:
 
 LostPartitionFreesItsLocations:
   package: internal/cell/index
-  original: 'if bucket.hasLostAllRows && request.HistoryId != scope.HistoryID {'
-  replacement: 'if false {'
+  original: '&& bucket.canPrecedeLossOfAllRows(request.Key, request.HistoryId) {'
+  replacement: '&& false {'
   tests: TestLostPartitionNeverCallsItsLocationsUnreferenced
 
 MergeForgetsALostPartition:

@@ -126,14 +126,14 @@ ReplicatorRefusesAWrongTime:
 
 RestoredCopyHandsOver:
   package: internal/control/backup
-  original: '&& !request.IsOverwritten {'
-  replacement: '&& false {'
+  original: '&& !request.IsOverwritten &&'
+  replacement: '&& false &&'
   test_package: internal/testing/simulation
   tests: TestRestoredCopyHandsOverOnlyWhatItOwns
 
 ResumedCopyLacksLaterHandovers:
   package: internal/cell/index
-  original: 'append(merged.Listed, source.Listed...)'
+  original: 'append(merged.Listed, adopted)'
   replacement: 'merged.Listed[:]'
   test_package: internal/testing/simulation
   tests: TestRestoredCopyHandsOverOnlyWhatItOwns
@@ -146,8 +146,8 @@ UploadOutlastsItsRole:
 
 ClaimedStandbyFreesAbortedParts:
   package: internal/cell/index
-  original: '(count == 1 && hasHandedOverVersions)'
-  replacement: 'count == 1'
+  original: '(role+1 == r.demotionCount && hasHandedOverVersions)'
+  replacement: 'role+1 == r.demotionCount'
   tests: TestAbortInAStandbyFreesNoLocationOfTheNewOwner
 
 RepeatedCutoverTrustsARecoveredOwner:
@@ -172,7 +172,7 @@ SourceIgnoresALaggingStandby:
 
 MarkCrossesAMerge:
   package: internal/cell/index
-  original: 'mark > b.lastMerge.sequence &&'
+  original: 'mark > r.lastMerge.sequence &&'
   replacement: ''
   tests: TestMarkOfOnePartitionReleasesNothingOfAnotherAfterTheirMerge
 

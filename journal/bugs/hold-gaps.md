@@ -1,0 +1,28 @@
+# Four more ways past a standby's hold
+
+**Found by** an independent tester of clients, on the first version of [the hold](lagging-standby.md). None needs a fault but the third.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| In a chain from A to B to C, A freed a location that C referenced | C's hold was in B, which frees nothing | The replicator from A to B confirms a mark only once no hold in B covers garbage from before it. A cutover to B gives A a hold for a lagging C, and releases it if C catches up within 15 s | `TestOwnerFreesNoLocationOfTheStandbyOfItsStandby`, `TestFollowersOfAChainLetTheOwnerFreeItsGarbage` |
+| After a change of settings each run repeated its writes, and a deleted version returned with freed bytes | The batch stored a checkpoint, so the later cursor counted as stored | The flag is cleared where the cursor advances | `TestRunAfterAChangeOfSettingsStoresItsCursor` |
+| After `cell recover`, the gateway freed a write that only the standby had | Only `FetchGarbage` read the holds | `ResolveLocation` answers `PENDING` for another history, until each hold has confirmed a mark of the present one | `TestLostWriteIsHeldUntilTheStandbyHasCaughtUpWithTheRecovery` |
+| An import ended the hold in all partitions but the first | They took it for a deletion | No deletion ends a hold | `TestHoldOutlastsItsBucketUntilItIsReleased` |
+
+The same tester found that a follower which was interrupted across its source's deletion never applied the last deletions,
+because an attempt needed the source. A running follower now claims the standby again and reads the feed to its end:
+`TestFollowerAppliesTheLastDeletionsAfterAnInterruption`. A new command still refuses an absent source, and the hold keeps the bytes.
+
+**Wrong guesses for the chain.**
+
+- Refusing only the promotion of C left its reads without bytes.
+- "Confirm when B has no held garbage" never holds under a steady load, and a mark in memory never gets confirmed by single
+  runs. So the checkpoint stores one pending pair of marks, by the hash of each partition's first key.
+- After a cutover from A to B, A kept the hold of a third standby that then followed B. That stopped B's garbage for ever through
+  the replication back to A. A hold in the destination is now ignored if the source has one with its name.
+
+**Cost.** One more read of the destination for each advance of a hold. In a chain: one more write per partition of B, and up to
+90 bytes per partition in the checkpoint. A stopped C stops A's garbage, and `status` reports that in both regions.
+
+**Not fixed.** A recovery to a time before a source's first hold loses it. The grace period counts from the source's change, so it
+protects no download that began in a standby which lagged by more than that period. The manual states both.
