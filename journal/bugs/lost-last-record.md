@@ -20,12 +20,13 @@ replica it could then elect a leader that lacked the entry.
 | **One redundant block in each write** | Chosen. A slot has two copies, and a write of whole blocks ends with their parity |
 
 `Open` repairs one damaged or missing block of the last record, and moves that record to a new segment, so that it has its redundancy again before the replica
-acknowledges it. The replica therefore drops nothing, and has nothing to wait for. A torn write that lacks one block is completed, which is legal.
+acknowledges it. The replica therefore drops nothing, and has nothing to wait for. A torn write that lacks one block is completed, which is legal
+unless [an earlier start has discarded it](repair-revives-discarded-record.md).
 
 Two traps were found on paper. The parity of one block is a copy of its records, which `Open` would take for records behind a torn one, so it is masked with
 numbers from the salt. And if the next write reused the parity's block, a power loss during that write would bring the bug back, so the parity stays.
 
-**What no fix can detect.** A power loss during a write can leave each of its blocks old, new or destroyed. A disk that destroys two blocks of the last write
+**What no fix can detect with one sync per write.** A second sync, of the marker, would detect the rest, and double the latency of every write. A power loss during a write can leave each of its blocks old, new or destroyed. A disk that destroys two blocks of the last write
 afterwards therefore has a content that a torn write also leaves, after which the cell must serve with one voter down. That is a
 [rollback in place](../impossible-fixes.md#rollback-in-place) by one write, and the witnesses' marks reveal it unless the write was in the last 30 ms. More
 redundant blocks only raise the number two.

@@ -131,12 +131,15 @@ func (l *Log) loadSegment(sequence uint64) error {
 		return err
 	}
 	l.activateSegment(loaded)
-	content := make([]byte, loaded.capacity)
+	content := make([]byte, loaded.capacity, loaded.capacity+blockSize)
 	if count, err := loaded.file.ReadAt(content, 0); count < len(content) {
 		return err
 	}
 	if loaded.header, err = decodeSegmentHeader(content); err != nil {
 		return err
+	}
+	if loaded.header.hasParity() {
+		content = content[:cap(content)] // The file can have lost its last block.
 	}
 	content, lastSlot, err := restoreTail(content, loaded.header)
 	if err != nil {
@@ -157,6 +160,7 @@ func (l *Log) loadSegment(sequence uint64) error {
 	}
 	end := loaded.size + int64(recordHeaderSize+len(lastPayload))
 	l.record = append(l.record[:0], content[loaded.size:end]...)
+	loaded.hasTornRecord = lastSlot.hasInvalidBlock || hasTornRecord(content, end, loaded.header.Salt)
 	if end%blockSize != 0 {
 		loaded.lacksRedundancy = lastSlot.validSize < loaded.header.getSlotSize()
 	} else if loaded.header.hasParity() {

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"encoding/binary"
 	"hash/crc32"
@@ -13,7 +14,14 @@ import (
 // blocks ends with their parity.
 //
 // Invariant: Open keeps a last record of which only one block is damaged or missing, and writes it again
-// before it counts as synced. To keep a torn record is always legal.
+// before it counts as synced. It may keep a torn record, unless an earlier Open has discarded that.
+//
+// Invariant: no write goes to a segment that has enough of a discarded record to complete it. The next write begins
+// with the same journaled operations, so it could supply the missing bytes. It cannot supply the record's header, nor
+// the trailer, without which the parity restores no header. Both have the salt.
+
+// trailerSize is that of the salt and a random number, which precede the parity.
+const trailerSize = 16
 
 // hasParityFlag is set in the length of a record whose last block is the parity. The checksum excludes that block.
 const hasParityFlag = 1 << 31
@@ -36,9 +44,12 @@ func newParityMask(salt uint64) (mask block) {
 	return mask
 }
 
-// finishRecordWithParity is finishRecord for a record that follows tail, and ends with an unused block.
+// finishRecordWithParity is finishRecord for a record that follows tail, and ends with room for the
+// trailer and the parity.
 func finishRecordWithParity(tail, record []byte, salt uint64) {
 	parityOffset := len(record) - blockSize
+	binary.LittleEndian.PutUint64(record[parityOffset-trailerSize:], salt)
+	binary.LittleEndian.PutUint64(record[parityOffset-8:], rand.Uint64())
 	encodeRecordHeader(record[:parityOffset], salt, uint32(len(record)-recordHeaderSize)|hasParityFlag)
 	parity, firstSize := newParityMask(salt), blockSize-len(tail)
 	parity.xorBlocks(tail)
@@ -52,6 +63,18 @@ func computeSyndrome(blocks []byte, salt uint64) block {
 	syndrome := newParityMask(salt)
 	syndrome.xorBlocks(blocks)
 	return syndrome
+}
+
+// hasTornRecord reports whether content has the header or the trailer of a record that starts at offset.
+func hasTornRecord(content []byte, offset int64, salt uint64) bool {
+	encodedSalt := binary.LittleEndian.AppendUint64(nil, salt)
+	if bytes.Contains(content[offset:], encodedSalt) {
+		return true
+	}
+	// The parity of a single block is a masked copy of it.
+	next := content[min(offset-offset%blockSize+blockSize, int64(len(content))):]
+	unmasked := computeSyndrome(next[:min(len(next), blockSize)], salt)
+	return bytes.Contains(unmasked[:], encodedSalt)
 }
 
 // repairRecord changes one block of content if that makes the record at offset valid.

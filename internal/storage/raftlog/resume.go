@@ -42,7 +42,7 @@ func (l *Log) resumeWriting(journal *Journal) error {
 	if err != nil {
 		return err
 	}
-	if l.hasSettledSegment() && !l.isOutdated(last) {
+	if l.hasSettledSegment() && !l.isOutdated(last) && !last.hasTornRecord {
 		blocks := slices.Concat(last.tail, l.record)
 		switch isDurable, err := l.isLastRecordDurable(blocks); {
 		case err != nil:

@@ -41,6 +41,8 @@ type segment struct {
 	// isRepaired is true if the file has a damaged block of the last of them. lacksRedundancy is also true if only
 	// the redundant block of that record is damaged.
 	isRepaired, lacksRedundancy bool
+	// hasTornRecord is true if Open has discarded a record that a further write could complete.
+	hasTornRecord bool
 }
 
 // extent locates the synced records of a segment.

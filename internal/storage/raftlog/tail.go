@@ -49,6 +49,8 @@ type restoredSlot struct {
 	end   uint64
 	// validSize is the size of its blocks that have those records.
 	validSize int64
+	// hasInvalidBlock concerns all slots.
+	hasInvalidBlock bool
 }
 
 // restoreTail copies the records of the valid slots to their offsets in the content of a segment.
@@ -62,6 +64,7 @@ func restoreTail(content []byte, header segmentHeader) (_ []byte, last restoredS
 	for position := int64(blockSize); position < slotsEnd && int64(len(content)) >= slotsEnd; position += blockSize {
 		payload, valid := decodeRecord(content[position:][:blockSize], header.Salt)
 		if !valid || len(payload) < 8 {
+			last.hasInvalidBlock = true
 			continue
 		}
 		if offset, tail := binary.LittleEndian.Uint64(payload), payload[8:]; offset <= uint64(len(content)) {
@@ -69,7 +72,7 @@ func restoreTail(content []byte, header segmentHeader) (_ []byte, last restoredS
 			content, err = append(content, tail[copiedSize:]...), nil
 			slot, end := int((position-blockSize)/header.getSlotSize()), offset+uint64(len(tail))
 			if end > last.end {
-				last = restoredSlot{index: slot, end: end}
+				last.index, last.end, last.validSize = slot, end, 0
 			}
 			if slot == last.index && end == last.end {
 				last.validSize += blockSize
@@ -104,8 +107,8 @@ func (l *Log) prepareWrite(active *segment) recordWrite {
 	}
 	size := len(active.tail) + len(l.record)
 	if active.header.hasParity() {
-		// At least one byte of padding separates the operations from the parity.
-		l.record = append(l.record, make([]byte, directio.AlignUp(size+1)+blockSize-size)...)
+		// At least one byte of padding separates the operations from the trailer.
+		l.record = append(l.record, make([]byte, directio.AlignUp(size+1+trailerSize)+blockSize-size)...)
 		finishRecordWithParity(active.tail, l.record, salt)
 	} else {
 		l.record = append(l.record, make([]byte, directio.AlignUp(size)-size)...)

@@ -62,6 +62,12 @@ OpenOverwritesTheSpareThatTheMarkerNames:
   replacement: if err == nil && namesSpare && false {
   tests: TestPowerLossDuringTheOpenAfterARotationLosesNoSyncedEntry
 
+SegmentWithATornRecordIsContinued:
+  package: internal/storage/raftlog
+  original: '&& !last.hasTornRecord'
+  replacement: ''
+  tests: TestJournal_SecondTornWriteDoesNotCompleteADiscardedOne
+
 DamagedLastRecordCountsAsTorn:
   package: internal/storage/raftlog
   original: 'isRepaired := !valid &&'
