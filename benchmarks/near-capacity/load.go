@@ -120,7 +120,7 @@ func (e *experiment) newLoad(fractionOfSaturation float64) load {
 	return load{targets: e.targets, dataset: e.dataset, rate: fractionOfSaturation * e.saturationRate}
 }
 
-// measureDuring returns the calls that were scheduled between the start and the end of action.
+// measureDuring returns the calls that were scheduled between the start and the end of action, also with its error.
 func (l load) measureDuring(
 	ctx context.Context, warmup time.Duration, action func(context.Context) error,
 ) (*bench.Result, error) {
@@ -154,8 +154,8 @@ func (l load) measureDuring(
 	actionErr := action(ctx)
 	secondCount := int(time.Since(startTime).Round(time.Second).Seconds())
 	stopLoad()
-	if err := errors.Join(actionErr, generators.Wait()); err != nil {
-		return nil, err
+	if err := generators.Wait(); err != nil {
+		return nil, errors.Join(actionErr, err)
 	}
 	for _, other := range results[1:] {
 		if err := results[0].Merge(other); err != nil {
@@ -163,7 +163,7 @@ func (l load) measureDuring(
 		}
 	}
 	results[0].Timeline = results[0].Timeline[:max(secondCount, 1)]
-	return results[0], nil
+	return results[0], actionErr
 }
 
 // waitFor returns an action that only takes duration.

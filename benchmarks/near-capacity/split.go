@@ -15,7 +15,7 @@ import (
 const (
 	// splitLoadFactor multiplies the saturation rate of the bucket's one cell.
 	splitLoadFactor  = 1.2
-	maxSplitDuration = time.Minute
+	maxSplitDuration = 100 * time.Second
 	// handoffPollInterval is the resolution of the time of the last handoff.
 	handoffPollInterval = 250 * time.Millisecond
 	// backlogDuration lets the calls that queued during the overload end.
@@ -23,8 +23,8 @@ const (
 	// idleDuration lets the control cell forget the measurement of the saturation rate.
 	idleDuration = 10 * time.Second
 	rampDuration = 30 * time.Second
-	// busyBucketDuration outlasts the moves of an automatic split.
-	busyBucketDuration = 40 * time.Second
+	// busyBucketDuration is about that of an automatic split.
+	busyBucketDuration = time.Minute
 	// movedBucketCount keeps each bucket below the limit at which it would be split.
 	movedBucketCount = 32
 )
@@ -144,9 +144,11 @@ func (e *experiment) measureRelief(ctx context.Context, name string, bucketCount
 			return err
 		}
 		printHandoffTime(name, startTime)
-		return waitFor(max(busyBucketDuration-time.Since(startTime), backlogDuration))(ctx)
+		lastHandoffTime, err := e.waitUntilHandoffsEnd(ctx, hot.dataset)
+		fmt.Printf("%s: last handoff after %.1f s\n", name, lastHandoffTime.Sub(startTime).Seconds())
+		return err
 	})
-	if err == nil {
+	if result != nil {
 		e.report.addRow(name, result)
 	}
 	return err

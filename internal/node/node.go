@@ -300,8 +300,10 @@ func (n *Node) openHost() (err error) {
 		GetMap: n.maps.Current, ProcessDelay: processDelay, Logger: n.config.Logger,
 	})
 	n.runInBackground(n.callStats.LogSlowCalls)
+	callMeter := n.callStats.NewExcessDelayMeter()
 	n.budget = scheduling.NewBudget(scheduling.BudgetConfig{
-		Loop: n.loop, MeasureExcessDelay: n.callStats.NewExcessDelayMeter().MeasureExcessDelay,
+		Loop: n.loop, MeasureExcessDelay: callMeter.MeasureExcessDelay,
+		MeasureFailedFraction: callMeter.MeasureFailedFraction,
 	})
 	n.engine = storage.NewEngine(storage.EngineConfig{
 		Budget:    n.budget,

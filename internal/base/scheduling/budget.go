@@ -18,7 +18,7 @@ const (
 	// OptionalWork only prepares caches.
 	OptionalWork WorkClass = iota
 	// ReliefWork is a move or split that takes calls off a busy node. It may delay them more than other work, but
-	// must not fail them. See getReliefShareLocked.
+	// must not fail them. See reliefController.
 	ReliefWork
 	// MaintenanceWork can wait for a quiet time: the copy of a replica that its cell does not lack,
 	// scrubs, backups, exports, migrations and statistics.
@@ -40,7 +40,7 @@ const (
 // Only a new backlog and ReliefWork lower them; see mustYieldLocked and maxCompactionDivisor.
 var guaranteedShares = [workClassCount]float64{
 	OptionalWork:    0.01,
-	ReliefWork:      0.02,
+	ReliefWork:      minReliefShare,
 	MaintenanceWork: 0.03,
 	MoveWork:        0.1,
 	RepairWork:      0.2,
@@ -64,6 +64,8 @@ const (
 	budgetUpdateInterval = 100 * time.Millisecond
 	// creditDuration lets a class make up for the time in which it waited for a processor.
 	creditDuration = 50 * time.Millisecond
+	// maxCharge divides a long wait, so that it follows the changes of the share.
+	maxCharge = 2 * time.Millisecond
 	// minDelay exceeds maxStepDuration, so that a Pacer never charges a wait for the budget as work.
 	minDelay = time.Millisecond
 	// copiedBytesPerSecond is the rate at which a copy costs one core, including the kernel's work.
@@ -76,6 +78,9 @@ type BudgetConfig struct {
 	// MeasureExcessDelay returns the time that calls have lost to load since its previous call. The Budget
 	// calls it only while it is in use, and never concurrently. It must not block.
 	MeasureExcessDelay func() time.Duration
+	// MeasureFailedFraction follows each MeasureExcessDelay. It returns the fraction of the same calls that
+	// has failed for overload, as their clients report.
+	MeasureFailedFraction func() float64
 }
 
 // Budget gives the background work of a node the time that its calls leave. It shrinks as their delay grows,
@@ -83,9 +88,10 @@ type BudgetConfig struct {
 //
 // Work that computes uses a Pacer. Work whose cost lies elsewhere, as in the kernel, calls WaitForWork.
 type Budget struct {
-	measureExcessDelay func() time.Duration
-	coreCount          float64
-	idle               IdleWaiter
+	measureExcessDelay    func() time.Duration
+	measureFailedFraction func() float64
+	coreCount             float64
+	idle                  IdleWaiter
 	// hasRefusal is true from RecordRefusal until the next sample of the delay.
 	hasRefusal atomic.Bool
 
@@ -93,13 +99,17 @@ type Budget struct {
 	excessDelay time.Duration
 	updateTime  time.Time
 	overload    overloadDetector
+	relief      reliefController
 	// paidTimes holds the time at which each class will have earned the work that it has been charged.
 	paidTimes [workClassCount]time.Time
 }
 
 // NewBudget returns a budget that the caller must close.
 func NewBudget(config BudgetConfig) *Budget {
-	b := &Budget{measureExcessDelay: config.MeasureExcessDelay, coreCount: float64(GetCoreCount())}
+	b := &Budget{
+		measureExcessDelay: config.MeasureExcessDelay, measureFailedFraction: config.MeasureFailedFraction,
+		coreCount: float64(GetCoreCount()),
+	}
 	b.idle.Loop = config.Loop
 	return b
 }
@@ -112,13 +122,14 @@ func EstimateCopyTime(size int) time.Duration {
 	return time.Duration(size) * time.Second / copiedBytesPerSecond
 }
 
-// WaitForWork waits until class may use a core for duration, which should not exceed a few milliseconds.
-// It returns the error of ctx. A nil Budget does not wait.
+// WaitForWork waits until class may use a core for duration. It returns the error of ctx. A nil Budget does not wait.
 func (b *Budget) WaitForWork(ctx context.Context, class WorkClass, duration time.Duration) error {
-	if b != nil {
-		if delay, _ := b.chargeWork(class, 0, time.Now(), duration); delay > 0 {
+	for isPaid := b == nil; !isPaid; isPaid = duration <= 0 || ctx.Err() != nil {
+		charged := min(duration, maxCharge)
+		if delay, _ := b.chargeWork(class, 0, time.Now(), charged); delay > 0 {
 			concurrent.Sleep(ctx, delay)
 		}
+		duration -= charged
 	}
 	return ctx.Err()
 }
@@ -152,7 +163,7 @@ func (b *Budget) chargeWork(
 	if b.mustYieldLocked(class, now) {
 		guaranteedShare = drainingShare
 	} else if class == ReliefWork {
-		share = max(share, b.getReliefShareLocked())
+		share = max(share, b.relief.getShare())
 	} else if class == CompactionWork {
 		guaranteedShare /= min(max(float64(b.excessDelay)/float64(OverloadedDelay), 1), maxCompactionDivisor)
 	}
@@ -172,6 +183,14 @@ func (b *Budget) updateShareLocked(now time.Time) float64 {
 		b.excessDelay = max(b.measureExcessDelay(), time.Duration(float64(b.excessDelay)*decay))
 		b.updateTime = now
 		b.overload.addSample(b.excessDelay, b.hasRefusal.Swap(false), now)
+		sample := reliefSample{
+			excessDelay: b.excessDelay, hasRefusals: b.overload.isRefusing(now),
+			isActive: b.isRelievingLocked(now),
+		}
+		if b.measureFailedFraction != nil {
+			sample.failedFraction = b.measureFailedFraction()
+		}
+		b.relief.addSample(sample, now)
 	}
 	return float64(toleratedDelay) / float64(max(b.excessDelay, toleratedDelay/maxBudgetShare))
 }

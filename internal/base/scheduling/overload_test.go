@@ -10,90 +10,128 @@ import (
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
-func TestReliefWork_LeavesCallsTheirTimeUnlessTheyAreOverloaded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var excessDelay time.Duration
-		budget := &Budget{coreCount: 1, measureExcessDelay: func() time.Duration { return excessDelay }}
-		for _, step := range []struct {
-			name                  string
-			excessDelay, duration time.Duration
-			hasRefusals           bool
-			expectedShare         float64
-		}{
-			{"slow calls", 20 * time.Millisecond, 2 * time.Second, false, 0.6},
-			{"a backlog", 150 * time.Millisecond, 3 * time.Second, false, 0.02},
-			{"the backlog has drained", 50 * time.Millisecond, 3 * time.Second, false, 0.15},
-			{"an overload", 200 * time.Millisecond, 5 * time.Second, false, 0.8},
-			{"clients back off", 50 * time.Millisecond, 2 * time.Second, false, 0.8},
-			{"the overload has ended", 10 * time.Millisecond, 2 * time.Second, false, 0.6},
-			{"a stall fills a queue", 90 * time.Millisecond, time.Second, true, 0.02},
-			{"its backlog has drained", 10 * time.Millisecond, 3 * time.Second, false, 0.6},
-			{"clients hold the backlog of an overload", 10 * time.Millisecond, 3 * time.Second, true, 0.8},
-			{"the clients have caught up", 10 * time.Millisecond, 3 * time.Second, false, 0.6},
-			{"a long queue", time.Second, 3 * time.Second, false, 0.8},
-		} {
-			var share float64
-			excessDelay = step.excessDelay
-			for range step.duration / budgetUpdateInterval {
-				if step.hasRefusals {
-					budget.RecordRefusal()
-				}
-				time.Sleep(budgetUpdateInterval)
-				_, share = budget.chargeWork(ReliefWork, 0, time.Now(), 0)
-			}
-			require.InDelta(t, step.expectedShare, share, 0.005, step.name)
-		}
-	})
+// maxBacklog is what the memory of a cell's queue holds at 60,000 calls/s. Clients hold the
+// rest, and fail the calls beyond failingBacklog.
+const (
+	maxBacklog     = 400 * time.Millisecond
+	failingBacklog = 2 * time.Second
+)
+
+// nodeModel is a node as one queue. Its background work costs twice what it is charged, as for garbage
+// collection, and a compaction runs beside it.
+type nodeModel struct {
+	class WorkClass
+	// getCallShare returns the fraction of the node that the offered calls need.
+	getCallShare func(elapsed time.Duration) float64
+	// standingDelay is that of callers who wait for their replies.
+	standingDelay time.Duration
 }
 
-// maxBacklog is what the memory of a cell's queue holds at 60,000 calls/s.
-const maxBacklog = 400 * time.Millisecond
+// modelResult has the time of the node's whole capacity that failed calls would have needed.
+type modelResult struct{ peakBacklog, failedTime, duration time.Duration }
 
-// simulatePeakBacklog models a node as one queue, of whose time calls take callShare. The work of class costs
-// twice what it is charged, as for garbage collection, and a compaction runs beside it.
-func simulatePeakBacklog(t *testing.T, class WorkClass, callShare float64) (peakBacklog time.Duration) {
+// run lasts until the work has been charged 6 s.
+func (m nodeModel) run(t *testing.T) (result modelResult) {
 	synctest.Test(t, func(*testing.T) {
-		var backlog time.Duration
-		budget := &Budget{coreCount: 1, measureExcessDelay: func() time.Duration { return backlog }}
-		for remainingSeconds := 3.0; remainingSeconds > 0; time.Sleep(budgetUpdateInterval) {
-			_, share := budget.chargeWork(class, 0, time.Now(), 0)
+		var backlog, failedTime time.Duration
+		budget := &Budget{
+			coreCount:             1,
+			measureExcessDelay:    func() time.Duration { return min(backlog, maxBacklog) + m.standingDelay },
+			measureFailedFraction: func() float64 { return float64(failedTime) / float64(budgetUpdateInterval) },
+		}
+		for remainingSeconds := 6.0; remainingSeconds > 0; time.Sleep(budgetUpdateInterval) {
+			if backlog > maxBacklog {
+				budget.RecordRefusal()
+			}
+			_, share := budget.chargeWork(m.class, 0, time.Now(), 0)
 			_, compactionShare := budget.chargeWork(CompactionWork, 0, time.Now(), 0)
-			share, compactionShare = min(share, 1), min(compactionShare, 0.2)
+			share, compactionShare = min(share, 0.5), min(compactionShare, 0.2)
 			remainingSeconds -= share * budgetUpdateInterval.Seconds()
-			excessShare := callShare + 2*share + compactionShare - 1
+			excessShare := m.getCallShare(result.duration) + 2*share + compactionShare - 1
 			backlog = max(backlog+time.Duration(excessShare*float64(budgetUpdateInterval)), 0)
-			peakBacklog = max(peakBacklog, backlog)
+			backlog, failedTime = min(backlog, failingBacklog), max(backlog-failingBacklog, 0)
+			result = modelResult{
+				max(result.peakBacklog, backlog), result.failedTime + failedTime, result.duration + budgetUpdateInterval,
+			}
 		}
 	})
-	return peakBacklog
+	return result
+}
+
+func newConstantShare(share float64) func(time.Duration) float64 {
+	return func(time.Duration) float64 { return share }
+}
+
+// newBurst returns a share that is burstShare for burstDuration from second 2 on, and otherwise 0.8.
+func newBurst(burstShare float64, burstDuration time.Duration) func(time.Duration) float64 {
+	return func(elapsed time.Duration) float64 {
+		if elapsed > 2*time.Second && elapsed <= 2*time.Second+burstDuration {
+			return burstShare
+		}
+		return 0.8
+	}
 }
 
 func TestBackgroundWork_FillsNoQueueOfANodeThatCarriesItsCalls(t *testing.T) {
 	for _, class := range []WorkClass{ReliefWork, MoveWork} {
 		for _, callShare := range []float64{0.65, 0.8, 0.9} {
-			backlog := simulatePeakBacklog(t, class, callShare)
-			require.Less(t, backlog, maxBacklog, "class %d, calls take %v", class, callShare)
+			result := nodeModel{class: class, getCallShare: newConstantShare(callShare)}.run(t)
+			require.Less(t, result.peakBacklog, maxBacklog, "class %d, calls take %v", class, callShare)
 		}
 	}
 }
 
-// The calls and a move's journal leave 5% of the node. The lowest shares exceed that, so the backlog cannot drain,
-// and the budget then takes it for an overload.
-func TestKnownIssueSplitFillsTheQueueOfANodeWithoutHeadroom(t *testing.T) {
-	backlog := simulatePeakBacklog(t, ReliefWork, 0.95)
-	knownissue.ExpectFailure(t, "split-near-saturation", backlog >= maxBacklog)
+func TestReliefWork_FailsNoCallOfANodeWithoutHeadroom(t *testing.T) {
+	require.Zero(t, nodeModel{class: ReliefWork, getCallShare: newConstantShare(0.95)}.run(t).failedTime)
 }
 
-func TestReliefWork_DefersCompactionsWhileItRuns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		budget := newOneCoreBudget(OverloadedDelay)
-		budget.chargeWork(ReliefWork, 0, time.Now(), time.Millisecond)
-		for _, expectedShare := range []float64{drainingShare, guaranteedShares[CompactionWork]} {
+// The lowest share of a move exceeds what the calls leave, so the backlog cannot drain.
+func TestKnownIssueMoveFailsCallsOfANodeWithoutHeadroom(t *testing.T) {
+	result := nodeModel{class: MoveWork, getCallShare: newConstantShare(0.95)}.run(t)
+	knownissue.ExpectFailure(t, "split-near-saturation", result.failedTime > 0)
+}
+
+func TestReliefWork_FailsNoCallWhileTheBacklogOfAStallDrains(t *testing.T) {
+	result := nodeModel{class: ReliefWork, getCallShare: newBurst(2, 1400*time.Millisecond)}.run(t)
+	require.Greater(t, result.peakBacklog, 3*maxBacklog)
+	require.Zero(t, result.failedTime)
+}
+
+func TestReliefWork_YieldsAgainAfterAShortOverload(t *testing.T) {
+	const burstDuration = 6 * time.Second
+	result := nodeModel{class: ReliefWork, getCallShare: newBurst(2, burstDuration)}.run(t)
+	require.Less(t, result.failedTime, burstDuration+urgentPeriod)
+	require.Greater(t, result.duration, 3*urgentPeriod)
+}
+
+func TestReliefWork_EndsALastingOverloadSoon(t *testing.T) {
+	result := nodeModel{class: ReliefWork, getCallShare: newConstantShare(1.2)}.run(t)
+	require.Less(t, result.duration, 30*time.Second)
+}
+
+func TestReliefWork_AdvancesBesideCallersThatWaitForTheirReplies(t *testing.T) {
+	model := nodeModel{class: ReliefWork, getCallShare: newConstantShare(0), standingDelay: 300 * time.Millisecond}
+	require.Less(t, model.run(t).duration, time.Minute)
+}
+
+func TestReliefWork_DefersCompactionsWhileTheCallsHaveABacklog(t *testing.T) {
+	for excessDelay, expectedShare := range map[time.Duration]float64{
+		OverloadedDelay / 2: guaranteedShares[CompactionWork], OverloadedDelay: drainingShare,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			budget := newOneCoreBudget(excessDelay)
+			for range 2 * backlogPeriod / budgetUpdateInterval {
+				time.Sleep(budgetUpdateInterval)
+				budget.chargeWork(ReliefWork, 0, time.Now(), 0)
+			}
 			_, share := budget.chargeWork(CompactionWork, 0, time.Now(), 0)
 			require.InDelta(t, expectedShare, share, 0.005)
+
 			time.Sleep(maxReliefPause)
-		}
-	})
+			_, share = budget.chargeWork(CompactionWork, 0, time.Now(), 0)
+			require.InDelta(t, guaranteedShares[CompactionWork], share, 0.005)
+		})
+	}
 }
 
 func TestNewBacklog_DelaysNeitherUrgentWorkNorRepairs(t *testing.T) {

@@ -3,6 +3,7 @@ package callstats
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -23,6 +24,9 @@ const (
 
 // ClientResults counts how the calls to one cell ended for their callers. The zero value is empty.
 type ClientResults struct {
+	// overloadedCount is the total of the calls that have failed with OVERLOADED.
+	overloadedCount atomic.Uint64
+
 	mutex  sync.Mutex
 	totals map[callpb.Result]uint64
 	// originTime starts interval 0.
@@ -77,6 +81,7 @@ func (c *ClientResults) countResultsLocked(results callpb.Results, index int64, 
 		c.totals[result] += count
 		interval.counts[result] += count
 		if result.Failure() == cellindexv1.Error_OVERLOADED {
+			c.overloadedCount.Add(count)
 			interval.addOverload(overloadedAccount, count)
 		}
 	}

@@ -26,6 +26,7 @@ type ExcessDelayMeter struct {
 	node                *NodeStats
 	queue, read, commit phaseMeter
 	measureTime         time.Time
+	overloadedCount     uint64
 }
 
 // NewExcessDelayMeter returns a meter that adds no work to a call.
@@ -43,13 +44,26 @@ func (m *ExcessDelayMeter) MeasureExcessDelay() time.Duration {
 	return time.Duration(m.queue.weight*m.queue.delay + max(m.read.getExcess(), m.commit.getExcess()))
 }
 
+// MeasureFailedFraction relates the overloads that clients have reported since its previous call to the
+// calls of the last MeasureExcessDelay.
+func (m *ExcessDelayMeter) MeasureFailedFraction() float64 {
+	previousCount := m.overloadedCount
+	m.overloadedCount = 0
+	for _, cell := range m.node.Cells() {
+		m.overloadedCount += cell.Clients.overloadedCount.Load()
+	}
+	failedCount := float64(m.overloadedCount - min(previousCount, m.overloadedCount))
+	return failedCount / max(failedCount+m.queue.callCount, 1)
+}
+
 // phaseMeter follows one histogram of all cells. Its durations are in nanoseconds.
 type phaseMeter struct {
 	previousTotals latency.Counts
 	// baseline is 0 until a sample has had enough calls.
 	delay, baseline float64
 	// weight is in [0, 1].
-	weight float64
+	weight    float64
+	callCount float64
 }
 
 func (p *phaseMeter) takeSample(
@@ -66,7 +80,7 @@ func (p *phaseMeter) takeSample(
 	}
 	callCount := float64(recent.CountBelow(latency.BucketCount))
 	p.previousTotals, p.delay = totals, float64(recent.EstimateQuantile(delayQuantile))
-	p.weight = callCount / max(minCallRate*elapsed.Seconds(), callCount, 1)
+	p.callCount, p.weight = callCount, callCount/max(minCallRate*elapsed.Seconds(), callCount, 1)
 	p.baseline *= math.Exp2(min(elapsed.Seconds()/baselineDoublingTime.Seconds(), 1))
 	if callCount >= minBaselineCallCount && (p.baseline == 0 || p.delay < p.baseline) {
 		p.baseline = p.delay

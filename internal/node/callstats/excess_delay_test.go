@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 func TestExcessDelayExcludesTheBaselineAndRareCalls(t *testing.T) {
@@ -37,4 +40,20 @@ func TestExcessDelayExcludesTheBaselineAndRareCalls(t *testing.T) {
 			require.InDelta(t, step.expected, meter.MeasureExcessDelay(), tolerance, step.name)
 		}
 	})
+}
+
+func TestFailedFractionCountsEachReportedOverloadOnce(t *testing.T) {
+	node := NewNode(Config{})
+	meter, report := node.NewExcessDelayMeter(), &callpb.Call{OverloadedAccount: "acme"}
+	for _, failure := range []cellindexv1.Error_Reason{cellindexv1.Error_OVERLOADED, cellindexv1.Error_UNAVAILABLE} {
+		(*callpb.Results)(&report.Results).Add(callpb.NewResult("PutObject", failure, 0))
+	}
+	node.GetCell(1).Clients.AddReport(report, time.Now())
+	for _, expected := range []float64{0.25, 0} {
+		for range 3 {
+			node.GetCell(1).Queue.Add(time.Millisecond)
+		}
+		meter.MeasureExcessDelay()
+		require.InDelta(t, expected, meter.MeasureFailedFraction(), 0.001)
+	}
 }
