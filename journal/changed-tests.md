@@ -36,7 +36,7 @@ The last seven verdicts are from reading the tests or their journal entries, wit
 | `TestTicksWaitForThoseOfOtherCellsUnlessTheCellHasABackup` | It counted 7 entries instead of 5 in 1 of 800 runs on several threads, presumably with two that had waited in the previous period | It lets those commit first; the bound is unchanged |
 | `TestRestoreWhoseEndARecoveryHasLostIsReportedAndCanFinish` | Its setup failed once in CI: the follower that it kills had all 20 steps. It waited exactly one sync, after which a third window of 8 steps can start. 488 runs with 100 or 110 ms did not repeat it | It waits half a sync. The follower then had 9 steps in 111 runs and the bound of 16 in one. The assertions are unchanged |
 | `TestSlowDisksOnAllNodesFailNoCallAndCauseNoElection` | In 13 of 96 runs, the balancer corrected the first leaders just after the slow period, which raised a term | It first waits until each node leads one cell. **Open:** in 1 of the next 160 runs, an `UploadPart` timed out after 5 s with syncs of 1 s. The slowest call otherwise takes 4 s. The cause is unknown |
-| `slow-region-verify` | The known issues `move-on-slow-disks` and `merge-on-slow-disks` | Open |
+| `slow-region-verify` | The known issues `move-on-slow-disks` and `merge-on-slow-disks` | Both are fixed |
 | `archive-export-term-start`, `unexplained-p99-spikes`, and three races of reproductions outside the repository | | Not examined |
 
 ## Why a seed does not repeat a simulation

@@ -1,5 +1,7 @@
 # Moves while all disks become slow
 
+> **Superseded in part:** the two open cases, by [move-on-slow-disks](bugs/move-on-slow-disks.md) and [merge-on-slow-disks](bugs/merge-on-slow-disks.md).
+
 **Problem.** `TestSlowAndPausedRegion` passed here and failed on another machine. With that run's seed, `verify --faults all-disks-slow,move`
 failed 15 of 80 runs under load: the first move and the first fault both start about half a second into the run. Every failure was a write that
 took over 5 s while syncs took 1 s. A commit then takes 1 to 2 s, so a write can afford two.

@@ -17,6 +17,7 @@ import (
 type tableLog interface {
 	proposeEntry(evaluate func(kv.Transaction, *entry) error) *Proposal
 	proposeBulk(evaluate func(*storage.Transaction, *entry) error) *Proposal
+	proposeIncoming(evaluate func(*storage.Transaction, *entry) error) *Proposal
 	stageTables(ctx context.Context, encodedTables ...[]byte) ([]kv.Table, error)
 	replicateTables(ctx context.Context, tables []kv.Table) error
 }

@@ -111,7 +111,7 @@ func (s *BatchStager) checkTable(move ownership.Move, batch Batch) error {
 }
 
 // Propose adds the batch to the copy, which must be at its From.
-func (b *StagedBatch) Propose() *Proposal { return b.log.proposeBulk(b.evaluateEntry) }
+func (b *StagedBatch) Propose() *Proposal { return b.log.proposeIncoming(b.evaluateEntry) }
 
 // checkChanges keeps a faulty source from writing outside the span of its move.
 func checkChanges(changes kv.Batch, move ownership.Move) (hasResults bool, _ error) {

@@ -36,6 +36,9 @@ type Partitions struct {
 	confirmLeadership func(context.Context) error
 	baselines         *restoreBaselines
 
+	// merging is the record of a proposed merge, whose clock applies to the mutations that are proposed behind it.
+	merging atomic.Pointer[ownership.Record]
+
 	// transferSlot is full while a split is prepared or garbage is transferred, which would abandon a preparation.
 	transferSlot chan struct{}
 
@@ -76,8 +79,9 @@ func newPartitions(l *Leader) *Partitions {
 	return p
 }
 
-// rewriteCostFactor is the cost of evaluating, replicating and applying a byte, relative to that of copying it.
-const rewriteCostFactor = 2
+// rewriteCostFactor is the cost of rewriting a byte through the log, relative to that of copying it. It includes
+// the byte's garbage collection, flush and compactions. See journal/bugs/split-near-saturation.md.
+const rewriteCostFactor = 8
 
 // partitionCommand is evaluated with the scope of one partition that the cell owns and that accepts writes.
 type partitionCommand func(kv.Transaction, *entry, index.Scope) error
@@ -193,8 +197,12 @@ func (p *Partitions) Split(ctx context.Context, boundary routing.Position, class
 // Merge joins the two partitions that meet at boundary, unless one partition has both sides.
 func (p *Partitions) Merge(ctx context.Context, boundary routing.Position) error {
 	defer p.requestMaintenance(boundary)
+	historyID := ownership.NewHistoryID()
+	if merged := p.predictMerge(boundary, historyID); merged != nil && p.merging.CompareAndSwap(nil, merged) {
+		defer p.merging.Store(nil)
+	}
 	return p.execute(ctx, boundary, func(transaction kv.Transaction, e *entry, _ index.Scope) error {
-		next, err := e.state.Merge(boundary, p.getReleasedTime(), ownership.NewHistoryID())
+		next, err := e.state.Merge(boundary, p.getReleasedTime(), historyID)
 		if err != nil || next == e.state {
 			return err
 		}
@@ -212,6 +220,22 @@ func (p *Partitions) Merge(ctx context.Context, boundary routing.Position) error
 		}
 		return e.setState(transaction, next)
 	})
+}
+
+// predictMerge returns the record that a merge at boundary would create, or nil if it is likely to be refused.
+func (p *Partitions) predictMerge(boundary routing.Position, historyID ownership.HistoryID) *ownership.Record {
+	state, _ := p.getOwnership()
+	next, err := state.Merge(boundary, p.getReleasedTime(), historyID)
+	if err != nil || next == state {
+		return nil
+	}
+	merged := next.FindOwned(boundary)
+	for _, start := range [...]routing.Position{merged.Span.Start(), boundary} {
+		if status, err := p.readStatus(start); err != nil || status != (index.PartitionStatus{}) {
+			return nil
+		}
+	}
+	return merged
 }
 
 func (p *Partitions) acquireTransferSlot(ctx context.Context) error {

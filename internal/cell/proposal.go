@@ -39,6 +39,27 @@ func (l *Leader) proposeEntry(evaluate func(kv.Transaction, *entry) error) *Prop
 
 // proposeBulk proposes a command that begins its log entry, and so may ingest staged tables.
 func (l *Leader) proposeBulk(evaluate func(*storage.Transaction, *entry) error) *Proposal {
+	proposal := l.newBulkProposal(evaluate)
+	l.getReplica().Propose(replica.BulkCommand{Command: (*proposalCommand)(proposal)})
+	return proposal
+}
+
+// proposeIncoming is proposeBulk for the keys of an incoming move. Mutations do not wait for its tables.
+func (l *Leader) proposeIncoming(evaluate func(*storage.Transaction, *entry) error) *Proposal {
+	proposal := l.newBulkProposal(evaluate)
+	l.getReplica().Propose(replica.BulkCommand{Command: incomingCommand{(*proposalCommand)(proposal)}})
+	return proposal
+}
+
+type incomingCommand struct{ *proposalCommand }
+
+// MarkAsUnserved implements replica.UnservedCommand. Only a later proposal can activate the span, and that waits.
+func (incomingCommand) MarkAsUnserved() {}
+
+// MarkAsServing implements replica.ServingCommand. A mutation reads only the spans that its entry owns.
+func (*mutation) MarkAsServing() {}
+
+func (l *Leader) newBulkProposal(evaluate func(*storage.Transaction, *entry) error) *Proposal {
 	proposal := l.newProposal(func(transaction kv.Transaction, e *entry) error {
 		stored, canIngest := transaction.(*storage.Transaction)
 		if !canIngest {
@@ -47,7 +68,6 @@ func (l *Leader) proposeBulk(evaluate func(*storage.Transaction, *entry) error) 
 		return evaluate(stored, e)
 	})
 	proposal.mayIngest = true
-	l.getReplica().Propose(replica.BulkCommand{Command: (*proposalCommand)(proposal)})
 	return proposal
 }
 

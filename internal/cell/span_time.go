@@ -34,10 +34,14 @@ func (d AttemptDeadline) permitsExecution(clock ClockID, spanTime time.Duration)
 }
 
 // refuseOtherClock completes a mutation whose attempt derives from another clock or from none, as each client's first
-// one does after a move or an election. The refusal needs no commit: it says nothing of earlier attempts, and its time
-// binds only attempts that name this clock.
+// one does after a move, a merge or an election. The refusal needs no commit: it says nothing of earlier attempts, and
+// its time binds only attempts that name this clock.
 func (l *Leader) refuseOtherClock(state *ownership.State, call *Call) bool {
 	record, refusal := state.FindOwned(call.getPosition()), errOutdatedAttempt
+	merged := l.Partitions.merging.Load()
+	if record != nil && merged != nil && merged.Span.Contains(call.getPosition()) {
+		record = merged
+	}
 	switch {
 	case record == nil:
 		return false

@@ -36,7 +36,7 @@ func (a *applier) applyCommitted(entries []*raftpb.Entry, responses []*raftpb.Me
 		a.executor.runEvent(func() { a.reportAppliedLocked(responses) })
 		return nil
 	}
-	if extraTicks := countExtraStallTicks(entries); extraTicks > 0 {
+	if extraTicks := countApplyStallTicks(entries); extraTicks > 0 {
 		a.timer.extendTask(extraTicks)
 	}
 	if err := applyEntries(a.store, entries, a); err != nil {
@@ -86,6 +86,20 @@ func (a *applier) beginServing(lead *leadership) error {
 		a.role.publishTermStateLocked()
 	})
 	return nil
+}
+
+// ingestionTicks covers the syncs of an ingestion on disks that are all slow.
+const ingestionTicks = 20
+
+// countApplyStallTicks is countExtraStallTicks for the application of entries.
+func countApplyStallTicks(entries []*raftpb.Entry) uint64 {
+	ticks := countExtraStallTicks(entries)
+	for _, entry := range entries {
+		if hasTables(entry) {
+			ticks += ingestionTicks
+		}
+	}
+	return ticks
 }
 
 func (a *applier) reportAppliedLocked(responses []*raftpb.Message) {

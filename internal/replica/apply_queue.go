@@ -4,6 +4,8 @@ import (
 	"sort"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 // followerApplySize is the size of committed entries at which a follower applies
@@ -82,6 +84,9 @@ func (q *applyQueue) recordTick() { q.due = q.due || len(q.responses) > 0 }
 func (q *applyQueue) takeEntries() (entries []*raftpb.Entry, responses []*raftpb.Message) {
 	count, remainingSize := 0, q.size-max(minApplySliceSize, q.size/applySliceDivisor)
 	for ; count < len(q.entries) && (q.isAwaited || q.size > remainingSize); count++ {
+		if count > 0 && hasTables(q.entries[count]) {
+			break // The commands of the earlier entries must not wait for an ingestion.
+		}
 		q.size -= len(q.entries[count].Data)
 	}
 	entries, responses = q.entries[:count], q.responses
@@ -95,6 +100,10 @@ func (q *applyQueue) takeEntries() (entries []*raftpb.Entry, responses []*raftpb
 	})
 	q.responses, q.due = responses[count:], true
 	return entries, responses[:count]
+}
+
+func hasTables(entry *raftpb.Entry) bool {
+	return !isSystemEntry(entry) && len(kv.Batch(entry.Data).Tables()) > 0
 }
 
 func getLastIndex(entries []*raftpb.Entry) uint64 { return entries[len(entries)-1].GetIndex() }

@@ -21,6 +21,21 @@ func isBulkCommand(command Command) bool {
 	return ok
 }
 
+// ServingCommand marks a Command that reads only the keys that its state machine serves, and does not change which.
+// It can overtake the commands that wait for the tables of an UnservedCommand.
+type ServingCommand interface{ MarkAsServing() }
+
+// UnservedCommand marks the Command of a BulkCommand whose tables have no such key. No ServingCommand waits for them.
+type UnservedCommand interface{ MarkAsUnserved() }
+
+func hasMark[Mark any](command Command) bool {
+	if bulk, isBulk := command.(BulkCommand); isBulk {
+		command = bulk.Command
+	}
+	_, ok := command.(Mark)
+	return ok
+}
+
 func isFunctionCommand(command Command) bool {
 	_, ok := command.(*functionCommand)
 	return ok

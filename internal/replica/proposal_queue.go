@@ -39,13 +39,37 @@ func (p *proposal) isBulk() bool { return len(p.commands) > 0 && isBulkCommand(p
 
 func (p *proposal) hasTables() bool { return len(p.effects.Tables()) > 0 }
 
-// isIngesting reports whether an entry with tables is not applied yet.
+func (p *proposal) hasServedTables() bool {
+	return p.hasTables() && !(p.isBulk() && hasMark[UnservedCommand](p.commands[0]))
+}
+
+func (q *proposalQueue) hasUnapplied(matches func(*proposal) bool) bool {
+	return slices.ContainsFunc(q.evaluated, matches) || slices.ContainsFunc(q.proposed, matches)
+}
+
+// hasEvaluableCommand reports whether a queued command need not wait for an entry with tables.
 //
-// Invariant: a command is evaluated against the writes of all earlier commands. The
-// overlay shows every kind of write except a table, so none is evaluated meanwhile.
-func (q *proposalQueue) isIngesting() bool {
-	return slices.ContainsFunc(q.evaluated, (*proposal).hasTables) ||
-		slices.ContainsFunc(q.proposed, (*proposal).hasTables)
+// Invariant: a command is evaluated against the writes of all earlier commands. The overlay
+// shows every kind of write except a table, so no command that could read one is evaluated before it is applied.
+func (q *proposalQueue) hasEvaluableCommand() bool {
+	if len(q.queued) == 0 || !q.hasUnapplied((*proposal).hasTables) {
+		return len(q.queued) > 0
+	}
+	return !q.hasUnapplied((*proposal).hasServedTables) && slices.ContainsFunc(q.queued, hasMark[ServingCommand])
+}
+
+// promoteServingCommands moves them ahead of the commands that wait for a table, and returns their number.
+func (q *proposalQueue) promoteServingCommands() (count int) {
+	var waiting []Command
+	for _, command := range q.queued {
+		if hasMark[ServingCommand](command) {
+			q.queued[count], count = command, count+1
+		} else {
+			waiting = append(waiting, command)
+		}
+	}
+	copy(q.queued[count:], waiting)
+	return count
 }
 
 func (q *proposalQueue) hasLargeEntry() bool {
@@ -58,7 +82,7 @@ func (q *proposalQueue) addCommands(commands ...Command) { q.queued = append(q.q
 // Commands that arrive meanwhile share the next entry, so batches grow with the
 // load and no timer is needed. See journal/replication-messages.md.
 func (q *proposalQueue) hasBatch() bool {
-	if len(q.queued) == 0 || q.isIngesting() {
+	if !q.hasEvaluableCommand() {
 		return false
 	}
 	switch entryCount := len(q.evaluated) + len(q.proposed); {
@@ -81,6 +105,9 @@ func (q *proposalQueue) hasBatch() bool {
 // alone, so that its writes can be discarded.
 func (q *proposalQueue) takeBatch() []Command {
 	count := min(len(q.queued), maxBatchCommandCount)
+	if q.hasUnapplied((*proposal).hasTables) {
+		count = min(count, q.promoteServingCommands())
+	}
 	if index := slices.IndexFunc(q.queued[:count], isFunctionCommand); index >= 0 {
 		count = max(index, 1)
 	}

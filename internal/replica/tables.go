@@ -61,9 +61,7 @@ func (t *tableReplicator) stageTables(ctx context.Context, lead *leadership, tab
 }
 
 func (t *tableReplicator) startPreparationLocked(staging *tableStaging) {
-	if staging.isPreparing = t.store.NeedsIngestionPreparation(); !staging.isPreparing {
-		return
-	}
+	staging.isPreparing = true
 	t.executor.startWorker(func() error {
 		for _, table := range staging.tables {
 			t.store.PrepareIngestion(t.executor.ctx, table)
@@ -73,17 +71,20 @@ func (t *tableReplicator) startPreparationLocked(staging *tableStaging) {
 	})
 }
 
-// advanceStagingLocked asks each member that answers for the tables that it has not confirmed.
+// advanceStagingLocked asks each member that answers for the tables that it has not confirmed. It waits for a
+// stalled one only if no majority has them, because their entry would then delay all later ones until it has.
 func (t *tableReplicator) advanceStagingLocked(peers *peerSet, staging *tableStaging) (isComplete bool) {
 	isComplete = !staging.isPreparing
 	for _, table := range staging.tables {
 		isComplete = t.files.Reserve(table) && isComplete
+		holders := map[*peer]bool{}
 		for id, peer := range peers.byID {
-			if !staging.hasTable[memberTable{id, table}] && peers.isActive(peer) && !peer.stalled {
-				isComplete = false
+			if holders[peer] = staging.hasTable[memberTable{id, table}]; !holders[peer] && peers.isActive(peer) {
+				isComplete = isComplete && peer.stalled
 				t.sendMessageLocked(peerpb.RaftMessage_STAGE_TABLE, id, table)
 			}
 		}
+		isComplete = isComplete && peers.hasMajority(true, func(voter *peer) bool { return holders[voter] })
 	}
 	return isComplete
 }

@@ -18,12 +18,8 @@ import (
 // which the log keeps their files. A flush for each table would multiply compactions.
 const ingestionFlushDelay = 5 * time.Second
 
-const (
-	// Apply may wait for a flush of up to maxAwaitedFlushSize, which is no longer than an ingestion's syncs.
-	maxAwaitedFlushSize = 4 << 20
-	// preparationTimeout leaves a flush that keeps failing to Apply, which reports it.
-	preparationTimeout = 30 * time.Second
-)
+// preparationTimeout leaves a flush that keeps failing to Apply, which reports it.
+const preparationTimeout = 30 * time.Second
 
 // ingestionOrder relates ingestions to flushes. The write lock guards it.
 //
@@ -54,15 +50,9 @@ func (s *Store) mustFlushBeforeIngestion(bounds kv.Range) bool {
 	return s.FlushedIndex() < s.ingestions.barrierIndex.Load() || s.hasUnflushedWrites(bounds)
 }
 
-// NeedsIngestionPreparation reports whether PrepareIngestion can have any effect. It does not block.
-func (s *Store) NeedsIngestionPreparation() bool { return s.UnflushedSize() > maxAwaitedFlushSize }
-
 // PrepareIngestion runs the flush for which the ingestion of a table in TableFiles would delay all later
 // entries. It does not delay Apply. It ignores errors, because the ingestion flushes whatever remains.
 func (s *Store) PrepareIngestion(ctx context.Context, table kv.Table) {
-	if !s.NeedsIngestionPreparation() {
-		return
-	}
 	if bounds, err := s.readFileBounds(s.tables.getPath(table)); err == nil && s.mustFlushBeforeIngestion(bounds) {
 		ctx, cancel := context.WithTimeout(ctx, preparationTimeout)
 		defer cancel()

@@ -50,9 +50,8 @@ func (m nodeModel) run(t *testing.T) (result modelResult) {
 			excessShare := m.getCallShare(result.duration) + 2*share + compactionShare - 1
 			backlog = max(backlog+time.Duration(excessShare*float64(budgetUpdateInterval)), 0)
 			backlog, failedTime = min(backlog, failingBacklog), max(backlog-failingBacklog, 0)
-			result = modelResult{
-				max(result.peakBacklog, backlog), result.failedTime + failedTime, result.duration + budgetUpdateInterval,
-			}
+			result.peakBacklog = max(result.peakBacklog, backlog)
+			result.failedTime, result.duration = result.failedTime+failedTime, result.duration+budgetUpdateInterval
 		}
 	})
 	return result

@@ -20,7 +20,6 @@ import (
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 var (
@@ -197,10 +196,16 @@ func (r *region) startUntilTable(move ownership.Move) (resume func()) {
 
 const tableStep = "sending a table"
 
-// cutOverOnSlowDisks makes each log write take 1 s from step on, once a disk has done fastOperationCount further
-// file operations. It returns the longest delay of a write.
+// slowdownStart is the number of further file operations that are fast, on each disk or on all disks together.
+type slowdownStart struct {
+	operationCount int64
+	isShared       bool
+}
+
+// cutOverOnSlowDisks makes each log write take 1 s from step on, once start is reached. It returns the longest
+// delay of a write.
 func cutOverOnSlowDisks(
-	r *region, step string, bindsClock bool, fastOperationCount int64,
+	r *region, step string, bindsClock bool, start slowdownStart,
 ) (longestDelay time.Duration) {
 	// The writes to other buckets keep an entry in flight in both cells.
 	var writers []*writer
@@ -217,11 +222,15 @@ func cutOverOnSlowDisks(
 		resume = r.startUntil(bucketMove, "move is "+step)
 	}
 	nodes := append(r.cells[1].Nodes(), r.cells[2].Nodes()...)
+	sharedCount := new(atomic.Int64)
 	for _, node := range nodes {
+		operationCount := new(atomic.Int64)
+		if start.isShared {
+			operationCount = sharedCount
+		}
 		// A log write is three file operations.
-		var operationCount atomic.Int64
 		node.Disk().SetHook(func() error {
-			if operationCount.Add(1) > fastOperationCount {
+			if operationCount.Add(1) > start.operationCount {
 				time.Sleep(time.Second / 3)
 			}
 			return nil
@@ -248,21 +257,26 @@ func TestWritesMeetTheirTimeoutWhenAllDisksSlowDownAtEachStep(t *testing.T) {
 		for _, bindsClock := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, bindsClock=%t", step, bindsClock), func(t *testing.T) {
 				runInRegion(t, func(t *testing.T, r *region) {
-					require.Less(t, cutOverOnSlowDisks(r, step, bindsClock, 0), maxSlowWriteDelay)
+					require.Less(t, cutOverOnSlowDisks(r, step, bindsClock, slowdownStart{}), maxSlowWriteDelay)
 				})
 			})
 		}
 	}
 }
 
-func TestKnownIssueTableStopsTheDestinationsWritesOnSlowDisks(t *testing.T) {
-	runInRegion(t, func(t *testing.T, r *region) {
-		// In some runs, the replicas store the table with these operations, and ingest it with the slow ones.
-		const fastOperationCount = 10
-		delay := cutOverOnSlowDisks(r, tableStep, true, fastOperationCount)
-		isLate := delay >= maxSlowWriteDelay && delay < 10*time.Second
-		knownissue.ExpectIntermittentFailure(t, "move-on-slow-disks", isLate, delay < maxSlowWriteDelay)
-	})
+func TestWritesMeetTheirTimeoutWhenAllDisksSlowDownDuringATable(t *testing.T) {
+	// The replicas store a table with these operations, and ingest it with slow ones.
+	starts := []slowdownStart{{operationCount: 10}}
+	for count := int64(0); count <= 360; count += 40 {
+		starts = append(starts, slowdownStart{count, true})
+	}
+	for _, start := range starts {
+		t.Run(fmt.Sprintf("%+v", start), func(t *testing.T) {
+			runInRegion(t, func(t *testing.T, r *region) {
+				require.Less(t, cutOverOnSlowDisks(r, tableStep, true, start), maxSlowWriteDelay)
+			})
+		})
+	}
 }
 
 func TestSmallSpanMovesWithoutATable(t *testing.T) {

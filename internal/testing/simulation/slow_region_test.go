@@ -9,7 +9,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // sumTerms rises with each election of any cell.
@@ -49,9 +48,8 @@ func TestSlowDisksOnAllNodesFailNoCallAndCauseNoElection(t *testing.T) {
 	})
 }
 
-// The merge changes the clock of one partition. A write that is evaluated before the merge has been applied takes
-// one commit for its refusal, and another for its retry.
-func TestKnownIssueMergeFailsWritesOnSlowDisks(t *testing.T) {
+// The merge changes the clock of one partition. A write has no time to commit both a refusal and its retry.
+func TestMergeOnSlowDisksFailsNoWrite(t *testing.T) {
 	t.Parallel()
 	Run(t, Config{CellCount: 2}, func(t *testing.T, region *Region) {
 		const callsPerPut = 5
@@ -80,9 +78,7 @@ func TestKnownIssueMergeFailsWritesOnSlowDisks(t *testing.T) {
 		stop()
 		region.SlowDownAllSyncs(0)
 		require.Len(t, b.listPartitions(), 1)
-		// The two partitions together get 200 writes within one timeout.
-		count := failedCount.Load()
-		knownissue.ExpectIntermittentFailure(t, "merge-on-slow-disks", count > 0 && count < 100, count == 0)
+		require.Zero(t, failedCount.Load())
 	})
 }
 
