@@ -87,6 +87,11 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 	if err != nil {
 		return err
 	}
+	lock, err := lockDirectory(selected.dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	blobs, err := openBlobStore(selected.dataDirectory)
 	if err != nil {
 		return err
