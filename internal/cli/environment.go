@@ -51,13 +51,17 @@ func (e *environment) initialize() (err error) {
 			return newUsageError("an element of --endpoints", endpoint, "HOST:PORT")
 		}
 	}
-	options := &slog.HandlerOptions{Level: e.logLevel}
-	e.logger = slog.New(slog.NewTextHandler(e.stderr, options))
-	if e.logFormat == "json" {
-		e.logger = slog.New(slog.NewJSONHandler(e.stderr, options))
-	}
+	e.logger = e.newLogger(e.stderr)
 	e.credentials, err = security.LoadCredentials(e.certsDirectory)
 	return err
+}
+
+func (e *environment) newLogger(output io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: e.logLevel}
+	if e.logFormat == "json" {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
 }
 
 // checkListenAddresses refuses plaintext listeners on non-loopback addresses

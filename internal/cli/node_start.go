@@ -40,6 +40,7 @@ its leaderships before it exits.`,
     --listen 10.0.1.1:7001 --certs-dir /etc/cellindex/certs --join 10.0.2.1:7001`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			defer env.logInBackground()()
 			config.Credentials, config.Logger, config.BuildVersion = env.credentials, env.logger, getBuildVersion()
 			config.RegionID = env.region.getID()
 			if faultRuleFile != "" {

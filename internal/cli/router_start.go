@@ -47,6 +47,7 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 			if err := env.checkListenAddresses(options.listenAddress); err != nil {
 				return err
 			}
+			defer env.logInBackground()()
 			budget := resources.MemoryBudget{HeapBytes: min(routerHeapBytes, resources.GetMemoryBytes())}
 			go budget.TuneGarbageCollector(command.Context())
 			config := options.newClientConfig(env)
