@@ -201,9 +201,9 @@ func parseStart(size *peerpb.BucketSize) (start routing.Position, isValid bool) 
 func (b *bucketBalancer) hasMovedRecently(bucket balancer.Bucket) bool {
 	partition := b.routingMap.FindPartition(bucket.Start).Span
 	return slices.ContainsFunc(b.state.Moves, func(move *cellindexv1.Move) bool {
-		return move.Span.EqualVT(partition.Proto()) && time.Since(move.StartTime.AsTime()) < bucketCooldown
+		return move.Span.EqualVT(partition.Proto()) && time.Since(move.StartTime.AsTime()).Abs() < bucketCooldown
 	}) || slices.ContainsFunc(b.state.Operations, func(operation *cellindexv1.Operation) bool {
 		return operation.Kind == cellindexv1.Operation_ADD_CELLS && b.getBoundary(operation) == bucket.Start &&
-			time.Since(operation.StartTime.AsTime()) < bucketCooldown
+			time.Since(operation.StartTime.AsTime()).Abs() < bucketCooldown
 	})
 }

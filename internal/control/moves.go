@@ -78,7 +78,7 @@ func (m *mover) advanceMoves(ctx context.Context) error {
 		})
 	}
 	return errors.Join(calls.Wait(), m.updateState(ctx, func(state *peerpb.ControlState, change *routing.Change) {
-		state.Moves, change.SetRoutes = forgetOldMoves(moves), slices.Concat(routes...)
+		state.Moves, change.SetRoutes = forgetOldMoves(moves, m.state.Moves), slices.Concat(routes...)
 	}))
 }
 
@@ -149,10 +149,19 @@ func (m *mover) listMoveRoutes(order ownership.Move, state cellindexv1.Move_Stat
 	return routes
 }
 
-// forgetOldMoves drops the moves that ended first, beyond maxEndedMoveCount.
-func forgetOldMoves(moves []*cellindexv1.Move) []*cellindexv1.Move {
+// forgetOldMoves drops the moves that ended first, beyond maxEndedMoveCount. It needs no clock, because it puts
+// those that have ended since previous at the end.
+func forgetOldMoves(moves, previous []*cellindexv1.Move) []*cellindexv1.Move {
+	hasJustEnded := func(move *cellindexv1.Move) bool {
+		if isMoveRunning(move) {
+			return false
+		}
+		earlier := findMove(previous, move.Id)
+		return earlier == nil || isMoveRunning(earlier)
+	}
+	last := slices.DeleteFunc(slices.Clone(moves), func(move *cellindexv1.Move) bool { return !hasJustEnded(move) })
+	moves = append(slices.DeleteFunc(slices.Clone(moves), hasJustEnded), last...)
 	ended := slices.DeleteFunc(slices.Clone(moves), isMoveRunning)
-	slices.SortFunc(ended, func(a, b *cellindexv1.Move) int { return a.EndTime.AsTime().Compare(b.EndTime.AsTime()) })
 	forgotten := ended[:max(0, len(ended)-maxEndedMoveCount)]
 	return slices.DeleteFunc(moves, func(move *cellindexv1.Move) bool { return slices.Contains(forgotten, move) })
 }
@@ -185,7 +194,7 @@ func (r *region) isMoveAdvancing(move *cellindexv1.Move) bool {
 	source := r.findCell(id)
 	isWaiting := source == nil || !source.Status.Serving ||
 		(move.State != cellindexv1.Move_ANNOUNCING && move.WaitReason != "")
-	return !isWaiting || time.Since(move.StartTime.AsTime()) < stalledCopyTimeout
+	return !isWaiting || time.Since(move.StartTime.AsTime()).Abs() < stalledCopyTimeout
 }
 
 func (r *region) countAdvancingMoves(moves []*cellindexv1.Move) (moveCount int) {

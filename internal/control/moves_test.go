@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,19 +115,21 @@ func TestReportedMoveReplacesItsRecoveredPlaceholder(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
-func TestForgetOldMovesKeepsRunningAndRecentlyEndedOnes(t *testing.T) {
-	moves := []*cellindexv1.Move{{State: cellindexv1.Move_COPYING}}
-	for age := range 2 * maxEndedMoveCount {
-		moves = append(
-			moves,
-			&cellindexv1.Move{
-				State:   cellindexv1.Move_SUCCEEDED,
-				EndTime: timestamppb.New(time.Unix(int64(1000-age), 0)),
-			},
-		)
+func TestForgetOldMovesKeepsRunningAndRecentlyEndedOnesWithAnyClock(t *testing.T) {
+	running := &cellindexv1.Move{Id: "running", State: cellindexv1.Move_COPYING}
+	previous := []*cellindexv1.Move{{Id: "ending", State: cellindexv1.Move_COPYING}, running}
+	for index := range maxEndedMoveCount {
+		previous = append(previous, &cellindexv1.Move{
+			Id: fmt.Sprint(index), State: cellindexv1.Move_SUCCEEDED, EndTime: timestamppb.New(time.Unix(1000, 0)),
+		})
 	}
-	expected := append([]*cellindexv1.Move(nil), moves[:1+maxEndedMoveCount]...)
-	require.Equal(t, expected, forgetOldMoves(moves))
+	moves := slices.Clone(previous)
+	moves[0] = &cellindexv1.Move{
+		Id: "ending", State: cellindexv1.Move_SUCCEEDED, EndTime: timestamppb.New(time.Unix(1, 0)),
+	}
+	expected := slices.Concat(moves[1:2], moves[3:], moves[:1])
+	require.Equal(t, expected, forgetOldMoves(moves, previous))
+	require.Equal(t, expected, forgetOldMoves(slices.Clone(expected), expected))
 }
 
 func (l *leader) reportOwnership(state *ownership.State) {
