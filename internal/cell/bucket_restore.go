@@ -238,10 +238,11 @@ func (r BucketRestorer) ContinueRestore(
 	if err := writer.waitForSteps(ctx, 0); err != nil {
 		return nil, err
 	}
+	lastStep := index.RestoreStep{Result: plan}
 	if plan.Applied = true; isFirstOfSeveral(restore.RestoreOrder) {
-		return plan, nil
+		lastStep = index.RestoreStep{FollowsAllChanges: true}
 	}
-	return plan, waitForRestoreStep(ctx, r.proposeStep(restore, index.RestoreStep{Result: plan}))
+	return plan, waitForRestoreStep(ctx, r.proposeStep(restore, lastStep))
 }
 
 func isFirstOfSeveral(order index.RestoreOrder) bool {

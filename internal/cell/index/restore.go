@@ -302,6 +302,8 @@ func (p *earlierPartition) visitRemoval(key string, encoded []byte, visit func(V
 type RestoreStep struct {
 	Changes []VersionRestore
 	Result  *cellindexv1.BucketRestorePlan
+	// FollowsAllChanges replaces Result in the first of several partitions, which FinishRestore ends.
+	FollowsAllChanges bool
 	// Settings may be nil. The first step lists in it what it has done to the settings.
 	Settings *cellindexv1.BucketRestorePlan
 }
@@ -330,7 +332,7 @@ func (e *Evaluator) ApplyRestore(
 	}
 	scope.Clocks = restore.MajorityTime
 	bucket.setScope(scope)
-	isFirstStep, err := bucket.recordRestoreStep(scope, restore.RestoreOrder, step.Result)
+	isFirstStep, err := bucket.recordRestoreStep(scope, restore.RestoreOrder, step)
 	if err != nil {
 		return err
 	}
@@ -374,11 +376,13 @@ func (e *Evaluator) FinishRestore(
 	if err != nil {
 		return err
 	}
-	if record, err := order.ReadRecord(transaction); err != nil || record.StartTime.IsZero() {
+	record, err := order.ReadRecord(transaction)
+	lacksChanges := scope.ProtocolVersion >= restoreStateProtocolVersion && !record.hasAllChanges && record.Result == nil
+	if err != nil || record.StartTime.IsZero() || lacksChanges {
 		return cmp.Or[error](err, errRestoreNotRunning)
 	}
 	bucket.setScope(scope)
-	_, err = bucket.recordRestoreStep(scope, order, result)
+	_, err = bucket.recordRestoreStep(scope, order, RestoreStep{Result: result})
 	return err
 }
 

@@ -55,6 +55,8 @@ type RestoreRecord struct {
 	StartTime time.Time
 	// lastStepTime is a span time.
 	lastStepTime time.Duration
+	// hasAllChanges means that the first of several partitions waits only for the others. It needs protocol version 6.
+	hasAllChanges bool
 	// Result is nil until the restore has finished.
 	Result *cellindexv1.BucketRestorePlan
 }
@@ -67,6 +69,9 @@ func (r *RestoreRecord) encode(buffer []byte) []byte {
 	}
 	buffer = appendInteger(appendInteger(buffer, startTime), r.lastStepTime)
 	if r.Result == nil {
+		if r.hasAllChanges {
+			return appendInteger(buffer, 0) // A Result has at least two integers.
+		}
 		return buffer
 	}
 	buffer = appendInteger(appendInteger(buffer, r.Result.RestoredVersionCount), r.Result.RemovedVersionCount)
@@ -91,7 +96,9 @@ func readRestoreRecord(reader kv.Reader, start routing.Position) (RestoreRecord,
 	if record.StartTime.UnixNano() == 0 {
 		record.StartTime = time.Time{}
 	}
-	if d.hasMore() {
+	if record.hasAllChanges = len(d.remaining) == 1; record.hasAllChanges {
+		d.readInteger()
+	} else if d.hasMore() {
 		record.Result = &cellindexv1.BucketRestorePlan{
 			RestoredVersionCount: d.readInteger(), RemovedVersionCount: d.readInteger(), Applied: true,
 		}
@@ -154,10 +161,11 @@ func (o RestoreOrder) AdmitAttempt(reader kv.Reader, arrivalTime, checkTime time
 	return record, err
 }
 
-// recordRestoreStep rejects a step of order, or stores that it has happened. Only the last step has a result.
+// recordRestoreStep rejects step, or stores that it has happened.
 func (b *bucketWriter) recordRestoreStep(
-	scope Scope, order RestoreOrder, result *cellindexv1.BucketRestorePlan,
+	scope Scope, order RestoreOrder, step RestoreStep,
 ) (isFirstStep bool, _ error) {
+	result := step.Result
 	record, err := order.ReadRecord(b.reader)
 	switch {
 	case err != nil:
@@ -172,6 +180,9 @@ func (b *bucketWriter) recordRestoreStep(
 		record = RestoreRecord{id: order.ID, targetTime: order.TargetTime, StartTime: scope.EntryWallTime}
 	}
 	record.lastStepTime, record.Result = scope.Time, result
+	if step.FollowsAllChanges && scope.ProtocolVersion >= restoreStateProtocolVersion {
+		record.hasAllChanges = true
+	}
 	b.set(restoreRecordLayout.encodePartitionKey(b.getStart()), record.encode(b.valueBuffer))
 	if b.start != "" {
 		return isFirstStep, nil

@@ -44,7 +44,7 @@ func (r splitRestore) tryPartition(key string) error {
 	restore.NeedsReservation = restore.StartKey == ""
 	cell, scope := r.findPartition(key)
 	changes, err := cell.listChanges(restore)
-	step := RestoreStep{Changes: changes}
+	step := RestoreStep{Changes: changes, FollowsAllChanges: restore.StartKey == ""}
 	if restore.StartKey != "" {
 		step.Result = &pb.BucketRestorePlan{}
 	}

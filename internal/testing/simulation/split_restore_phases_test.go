@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // startSplitProbe returns a bucket with two partitions in separate cells, and the time of its state "old".
@@ -172,5 +174,41 @@ func TestRestoreWhileAPartitionIsDownFailsSoonAndHidesNoSettings(t *testing.T) {
 			&cellindexv1.GetBucketRequest{Account: bulkName, Bucket: bulkName})
 		require.NoError(t, err)
 		require.Empty(t, p.listBlobs("restores", "*"))
+	})
+}
+
+func TestRestoreDoesNotFinishAfterItsFirstPartitionHasLostSteps(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p, target := startSplitProbe(region, time.Hour)
+		p.acceptsFreedLocations = true
+		partitions, request := p.operator.listPartitions(), p.newRestoreRequest(target)
+		p.source = partitions[0].Cell
+		survivor, others := p.stopFollower()
+		p.applyToFirstPartition(request)
+		callPartition := func(index int, result *cellindexv1.BucketRestorePlan) error {
+			cell := partitions[index].Cell
+			leader := peerpb.NewCellBackupServiceClient(p.Connect(p.FindMachine(p.WaitForCell(cell).Leader)))
+			order := &peerpb.RestoreBucketInCellRequest{
+				RegionId: routing.MustParseMap(p.writer.client.Map()).RegionID(), CellId: uint32(cell),
+				RoutingKey: partitions[0].Span.First[:], PartitionKey: partitions[index].Span.StartKey,
+				Time: request.Time, RestoreId: request.RestoreId, FinalResult: result,
+			}
+			if result != nil {
+				order.CheckTime = p.newRestoreRequest(target).RestoreId
+			}
+			_, err := leader.RestoreBucket(t.Context(), order)
+			return err
+		}
+		require.NoError(t, callPartition(1, nil))
+		p.destroyAndRestart(others)
+		p.recoverCellFrom(p.source, survivor.Name)
+		p.waitForRestoreReport(target, true)
+		p.reconnect()
+
+		require.ErrorContains(t, callPartition(0, &cellindexv1.BucketRestorePlan{Applied: true}), "repeat the command")
+		p = newSplitProbe(p.restoreProbe)
+		require.NoError(t, p.restoreBucket(target))
+		p.requireBothKeys("old")
 	})
 }
