@@ -26,10 +26,15 @@ It also weakened P7, so that `TestLostPartitionFailsOnlyItsOwnKeys` needed a pin
 
 **Fix.** The two histories differ in what the stale nodes have seen. Their gossip calls the addresses of their map every second, and a node of the other region refuses it.
 After such a refusal a node asks for that region's ID, stores it in `foreign-nodes`, and sends the list with its map. The search counts a silent endpoint for the region that was
-seen there last, so the usual rule for disagreeing endpoints refuses, and names `--region-id`. An entry ends when a node of the own region answers at that address, or the address
+seen there last, so the usual rule for disagreeing endpoints refuses, and names `--region-id`. A node asks each such address again every second. The entry ends when a node of the own region answers, or the address
 leaves the map. A region that has never met a foreign node at one of the client's endpoints behaves as before, so the starts that the first attempt broke still work.
 
-**Cost.** One request and one small file per foreign address. A client of a region with a known foreign node at a silent endpoint needs a majority, a cached map or a pin.
+**Two bugs of the first version,** which an independent tester of this fix found:
+
+- Only gossip ended an entry, so it stayed on a node that no longer called that address. During the returned node's maintenance, 24 of 24 commands with two endpoints were refused.
+- An endpoint that was spelled as a host name, or regions that had met at no endpoint, still gave the stale region. Once a foreign node is known, a silent endpoint that the map lacks now counts for it too.
+
+**Cost.** One request per second for each foreign address, and one small file. A client of a region with a known foreign node at a silent endpoint needs a majority, a cached map or a pin.
 
 **What remains, and why no fix exists.** Let no node of X have exchanged a message with a node of Y, as when X's remains start only after Y has become silent. Then the client, X's nodes and
 their disks are the same as in the history in which Y was never created. There the client must use X, by P7. Only an input that differs can separate the two, and the client's configuration

@@ -116,10 +116,12 @@ func TestSilentEndpointCountsForTheRegionThatWasLastSeenThere(t *testing.T) {
 	}
 	list := []string{"bucket", "list", "acme", "--endpoints=" + strings.Join(addresses, ",")}
 	require.Contains(t, current.RequireCLI(append(list, "--region-id", earlierID)...), "earlier")
-	result := current.RunCLI(list...)
-	require.Equal(t, 1, result.ExitCode, result.Stdout)
-	for _, expected := range []string{earlierID, currentID, "--region-id"} {
-		require.Contains(t, result.Stderr, expected)
+	for _, host := range []string{"127.0.0.1", "localhost"} {
+		result := current.RunCLI("bucket", "list", "acme", strings.ReplaceAll(list[3], "127.0.0.1", host))
+		require.Equal(t, 1, result.ExitCode, result.Stdout)
+		for _, expected := range []string{earlierID, currentID, "--region-id"} {
+			require.Contains(t, result.Stderr, expected)
+		}
 	}
 
 	// The earlier region takes its addresses back, and then loses most of its nodes.

@@ -123,6 +123,7 @@ func (a *Agent) Run(ctx context.Context) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	helpers.Go(func() { a.refreshMaps(ctx) })
+	helpers.Go(func() { a.config.Maps.RunForeignNodeChecks(ctx, a.config.Pool) })
 	helpers.Go(func() { a.locatePeersWhileMoved(ctx) })
 	isAdmitted := a.admitReplicas(ctx)
 	if isAdmitted {
@@ -274,7 +275,6 @@ func (a *Agent) callExchange(
 	if err != nil {
 		return nil, err
 	}
-	a.config.Maps.ForgetForeignNode(node.Address)
 	return response, a.checkProtocol(response.Recipient)
 }
 

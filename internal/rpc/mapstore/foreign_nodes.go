@@ -5,12 +5,19 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"math"
 	"os"
 	"slices"
+	"sync"
+	"time"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
+
+const foreignNodeCheckInterval = time.Second
 
 // foreignRegionIDs has the region of each address at which a node of another region answered last.
 // A RegionSearch receives it with the map, and applies it to the endpoints that are silent.
@@ -47,10 +54,30 @@ func (s *Store) DetectForeignNode(ctx context.Context, pool *transport.Pool, add
 	}
 }
 
-// ForgetForeignNode records that a node of the region of s has answered at address.
-func (s *Store) ForgetForeignNode(address string) {
-	if (*s.foreignNodes.Load())[address] != "" {
+// RunForeignNodeChecks keeps the recorded regions current until ctx ends. It sends nothing while there is none.
+func (s *Store) RunForeignNodeChecks(ctx context.Context, pool *transport.Pool) {
+	for concurrent.Sleep(ctx, foreignNodeCheckInterval) {
+		var checks sync.WaitGroup
+		for address, regionID := range s.listForeignNodes() {
+			checks.Go(func() { s.checkForeignNode(ctx, pool, address, regionID) })
+		}
+		checks.Wait()
+	}
+}
+
+func (s *Store) checkForeignNode(ctx context.Context, pool *transport.Pool, address, knownID string) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	// A node of knownID has no newer map, so only another sends one.
+	update, _ := requestMap(ctx, pool, address, &cellindexv1.GetRoutingMapRequest{
+		KnownRegionId: knownID, KnownVersion: &cellindexv1.RoutingMapVersion{ControlEpoch: math.MaxUint64},
+	})
+	switch regionID := update.GetFull().GetRegionId(); regionID {
+	case "", knownID:
+	case s.Current().RegionID():
 		s.updateForeignNodes(func(regionIDs foreignRegionIDs) { delete(regionIDs, address) })
+	default:
+		s.updateForeignNodes(func(regionIDs foreignRegionIDs) { regionIDs[address] = regionID })
 	}
 }
 
@@ -80,6 +107,7 @@ func (s *Store) updateForeignNodes(update func(foreignRegionIDs)) {
 // listForeignNodes omits the addresses that have left the map, at which no call would find a change.
 func (s *Store) listForeignNodes() foreignRegionIDs {
 	regionIDs := maps.Clone(*s.foreignNodes.Load())
-	maps.DeleteFunc(regionIDs, func(address, _ string) bool { return !hasNodeAt(s.Current(), address) })
+	current := s.Current()
+	maps.DeleteFunc(regionIDs, func(address, _ string) bool { return current == nil || !hasNodeAt(current, address) })
 	return regionIDs
 }

@@ -41,9 +41,10 @@ const (
 //  1. RegionID is set, and an endpoint belongs to it.
 //  2. A majority of the endpoints belong to one region. A node with several addresses counts once.
 //  3. The endpoints that answer belong to one region, or the cached region is among theirs. A silent
-//     endpoint belongs to the foreign region, if any, that an answering node saw there last. Most
-//     nodes that answer belong to the region too, counting a sample of those that the maps list. To replace
-//     the cached region, it must also run at most of the endpoints and its sampled addresses.
+//     endpoint belongs to the foreign region, if any, that an answering node saw there last, or
+//     anywhere if that node's map lacks the endpoint. Most nodes that answer belong to the region too,
+//     counting a sample of those that the maps list. To replace the cached region, it must also run at
+//     most of the endpoints and its sampled addresses.
 //  4. No node contradicts the cached map.
 //
 // See journal/region-choice.md.
@@ -274,15 +275,26 @@ func (r *runningSearch) recordAnswer(answer mapAnswer) error {
 	if err == nil {
 		node := nodeIdentity{regionID, cmp.Or(answer.update.NodeName, answer.address)}
 		r.tally.addAnswer(answer.address, node, r.isEndpoint[answer.address])
-		for address, foreignID := range answer.update.ForeignRegionIds {
-			if r.isEndpoint[address] && r.RegionID == "" {
-				r.tally.lastSeenIDs[address] = foreignID
-			}
-		}
+		r.recordForeignNodes(regionID, answer.update.ForeignRegionIds)
 	} else if r.isEndpoint[answer.address] {
 		r.failures[answer.address] = err
 	}
 	return err
+}
+
+// recordForeignNodes takes those that a node of regionID has seen. An endpoint that its map does not list can be
+// another name of such a node, or another node of that region.
+func (r *runningSearch) recordForeignNodes(regionID string, foreign foreignRegionIDs) {
+	if len(foreign) == 0 || r.RegionID != "" {
+		return
+	}
+	for address := range r.isEndpoint {
+		if foreign[address] != "" {
+			r.tally.lastSeenIDs[address] = foreign[address]
+		} else if !hasNodeAt(r.stores[regionID].Current(), address) {
+			r.tally.lastSeenIDs[address] = slices.Min(slices.Collect(maps.Values(foreign)))
+		}
+	}
 }
 
 func (r *runningSearch) askEndpoints(ctx context.Context, count int) {

@@ -28,7 +28,7 @@ type regionTally struct {
 	// endpoints and nodes hold the addresses that have answered, by region ID. nodes includes endpoints.
 	endpoints, nodes map[string][]string
 	identities       map[nodeIdentity]bool
-	// lastSeenIDs has the foreign region that an answering node last saw at an endpoint.
+	// lastSeenIDs has the foreign region that can run at an endpoint, by what the answering nodes have seen.
 	lastSeenIDs map[string]string
 	hasAnswered map[string]bool
 }
@@ -110,7 +110,7 @@ func (t *regionTally) describeAmbiguity(cachedID string) error {
 	}
 	silentEndpoints := t.listSilentEndpoints()
 	for _, regionID := range slices.Sorted(maps.Keys(silentEndpoints)) {
-		regions = append(regions, fmt.Sprintf("region %q was last seen at %s",
+		regions = append(regions, fmt.Sprintf("region %q can run at the silent endpoints %s",
 			regionID, formatAddresses(silentEndpoints[regionID])))
 	}
 	return fmt.Errorf("%w: %s. Stop the nodes of the other region, correct the endpoints, or pin the region ID",
