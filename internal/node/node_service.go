@@ -38,6 +38,7 @@ func (n *Node) Report() *peerpb.NodeReport {
 		Machine:                n.config.Load.Report(),
 		ExcessDelayNanoseconds: int64(n.budget.GetExcessDelay()),
 		MapBackupFailure:       n.mapBackup.DescribeFailure(),
+		RunningRestores:        n.control.Backups.ListRunningRestores(),
 		Process: &peerpb.ProcessReport{
 			BuildVersion:    n.config.BuildVersion,
 			UptimeSeconds:   uint64(time.Since(n.startTime).Seconds()),

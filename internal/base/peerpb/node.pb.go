@@ -160,6 +160,8 @@ type NodeReport struct {
 	Calls       *CallReport `protobuf:"bytes,41,opt,name=calls,proto3" json:"calls,omitempty"`
 	// Why the leader of the control cell last failed to add the routing map to the backup.
 	MapBackupFailure string `protobuf:"bytes,60,opt,name=map_backup_failure,json=mapBackupFailure,proto3" json:"map_backup_failure,omitempty"`
+	// The bucket restores that the node directs.
+	RunningRestores []*v1.RestoreBucketRequest `protobuf:"bytes,61,rep,name=running_restores,json=runningRestores,proto3" json:"running_restores,omitempty"`
 	// The map of routing_map_version is only in memory.
 	RoutingMapUnsaved bool `protobuf:"varint,90,opt,name=routing_map_unsaved,json=routingMapUnsaved,proto3" json:"routing_map_unsaved,omitempty"`
 	// The digest of the node's fences, read after routing_map_version.
@@ -317,6 +319,13 @@ func (x *NodeReport) GetMapBackupFailure() string {
 		return x.MapBackupFailure
 	}
 	return ""
+}
+
+func (x *NodeReport) GetRunningRestores() []*v1.RestoreBucketRequest {
+	if x != nil {
+		return x.RunningRestores
+	}
+	return nil
 }
 
 func (x *NodeReport) GetRoutingMapUnsaved() bool {
@@ -2390,7 +2399,7 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a!internal/base/peerpb/backup.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\"w\n" +
 	"\x14GetNodeReportRequest\x12#\n" +
 	"\rinclude_calls\x18\x01 \x01(\bR\fincludeCalls\x12:\n" +
-	"\x19include_initial_placement\x18\x14 \x01(\bR\x17includeInitialPlacement\"\x8f\a\n" +
+	"\x19include_initial_placement\x18\x14 \x01(\bR\x17includeInitialPlacement\"\xde\a\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2410,7 +2419,8 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	" \x01(\rR\x0fprotocolVersion\x12!\n" +
 	"\fhttp_address\x18( \x01(\tR\vhttpAddress\x123\n" +
 	"\x05calls\x18) \x01(\v2\x1d.cellindex.peer.v1.CallReportR\x05calls\x12,\n" +
-	"\x12map_backup_failure\x18< \x01(\tR\x10mapBackupFailure\x12.\n" +
+	"\x12map_backup_failure\x18< \x01(\tR\x10mapBackupFailure\x12M\n" +
+	"\x10running_restores\x18= \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x0frunningRestores\x12.\n" +
 	"\x13routing_map_unsaved\x18Z \x01(\bR\x11routingMapUnsaved\x12!\n" +
 	"\ffence_digest\x18[ \x01(\x06R\vfenceDigest\x12P\n" +
 	"\x11initial_placement\x18F \x01(\v2#.cellindex.peer.v1.InitialPlacementR\x10initialPlacement\"\x80\x01\n" +
@@ -2644,10 +2654,10 @@ var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 36: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
 	(*ChangeCellRequest_TransferLeadership)(nil), // 37: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
 	(*v1.RoutingMapVersion)(nil),                 // 38: cellindex.v1.RoutingMapVersion
-	(*v1.RoutingCell)(nil),                       // 39: cellindex.v1.RoutingCell
-	(*v1.RoutingMap)(nil),                        // 40: cellindex.v1.RoutingMap
-	(*v1.RetentionSettings)(nil),                 // 41: cellindex.v1.RetentionSettings
-	(*v1.RestoreBucketRequest)(nil),              // 42: cellindex.v1.RestoreBucketRequest
+	(*v1.RestoreBucketRequest)(nil),              // 39: cellindex.v1.RestoreBucketRequest
+	(*v1.RoutingCell)(nil),                       // 40: cellindex.v1.RoutingCell
+	(*v1.RoutingMap)(nil),                        // 41: cellindex.v1.RoutingMap
+	(*v1.RetentionSettings)(nil),                 // 42: cellindex.v1.RetentionSettings
 	(*ReplicaStatus)(nil),                        // 43: cellindex.peer.v1.ReplicaStatus
 	(*CellReport)(nil),                           // 44: cellindex.peer.v1.CellReport
 	(*FenceProposal)(nil),                        // 45: cellindex.peer.v1.FenceProposal
@@ -2666,64 +2676,65 @@ var file_internal_base_peerpb_node_proto_depIdxs = []int32{
 	12, // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
 	11, // 4: cellindex.peer.v1.NodeReport.machine:type_name -> cellindex.peer.v1.MachineReport
 	7,  // 5: cellindex.peer.v1.NodeReport.calls:type_name -> cellindex.peer.v1.CallReport
-	3,  // 6: cellindex.peer.v1.NodeReport.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	39, // 7: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
-	4,  // 8: cellindex.peer.v1.InitialPlacement.restore:type_name -> cellindex.peer.v1.InitialRestore
-	40, // 9: cellindex.peer.v1.InitialRestore.source_map:type_name -> cellindex.v1.RoutingMap
-	28, // 10: cellindex.peer.v1.InitialRestore.cells:type_name -> cellindex.peer.v1.InitialRestore.Cell
-	41, // 11: cellindex.peer.v1.InitialRestore.retention:type_name -> cellindex.v1.RetentionSettings
-	42, // 12: cellindex.peer.v1.InitialRestore.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	30, // 13: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
-	8,  // 14: cellindex.peer.v1.CallReport.unreachable_nodes:type_name -> cellindex.peer.v1.UnreachableNode
-	31, // 15: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
-	32, // 16: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
-	0,  // 17: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
-	43, // 18: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
-	44, // 19: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
-	14, // 20: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
-	38, // 21: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
-	17, // 22: cellindex.peer.v1.Fence.claims:type_name -> cellindex.peer.v1.SpanClaims
-	45, // 23: cellindex.peer.v1.Fence.proposals:type_name -> cellindex.peer.v1.FenceProposal
-	46, // 24: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
-	16, // 25: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
-	16, // 26: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
-	16, // 27: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
-	38, // 28: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
-	47, // 29: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	48, // 30: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
-	3,  // 31: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	24, // 32: cellindex.peer.v1.ChangeCellRequest.expected_descriptor:type_name -> cellindex.peer.v1.DescriptorVersion
-	33, // 33: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	34, // 34: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	49, // 35: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	35, // 36: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	36, // 37: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	37, // 38: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	48, // 39: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
-	29, // 40: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
-	9,  // 41: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
-	50, // 42: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 43: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	51, // 44: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	19, // 45: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
-	21, // 46: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	5,  // 47: cellindex.peer.v1.NodeService.DeleteInitialPlacement:input_type -> cellindex.peer.v1.DeleteInitialPlacementRequest
-	23, // 48: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	25, // 49: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	26, // 50: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
-	2,  // 51: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	15, // 52: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	20, // 53: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
-	22, // 54: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	6,  // 55: cellindex.peer.v1.NodeService.DeleteInitialPlacement:output_type -> cellindex.peer.v1.DeleteInitialPlacementResponse
-	47, // 56: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	52, // 57: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	27, // 58: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
-	51, // [51:59] is the sub-list for method output_type
-	43, // [43:51] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	39, // 6: cellindex.peer.v1.NodeReport.running_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	3,  // 7: cellindex.peer.v1.NodeReport.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
+	40, // 8: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
+	4,  // 9: cellindex.peer.v1.InitialPlacement.restore:type_name -> cellindex.peer.v1.InitialRestore
+	41, // 10: cellindex.peer.v1.InitialRestore.source_map:type_name -> cellindex.v1.RoutingMap
+	28, // 11: cellindex.peer.v1.InitialRestore.cells:type_name -> cellindex.peer.v1.InitialRestore.Cell
+	42, // 12: cellindex.peer.v1.InitialRestore.retention:type_name -> cellindex.v1.RetentionSettings
+	39, // 13: cellindex.peer.v1.InitialRestore.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	30, // 14: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
+	8,  // 15: cellindex.peer.v1.CallReport.unreachable_nodes:type_name -> cellindex.peer.v1.UnreachableNode
+	31, // 16: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
+	32, // 17: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	0,  // 18: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
+	43, // 19: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
+	44, // 20: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
+	14, // 21: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
+	38, // 22: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
+	17, // 23: cellindex.peer.v1.Fence.claims:type_name -> cellindex.peer.v1.SpanClaims
+	45, // 24: cellindex.peer.v1.Fence.proposals:type_name -> cellindex.peer.v1.FenceProposal
+	46, // 25: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
+	16, // 26: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
+	16, // 27: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
+	16, // 28: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
+	38, // 29: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	47, // 30: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	48, // 31: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
+	3,  // 32: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
+	24, // 33: cellindex.peer.v1.ChangeCellRequest.expected_descriptor:type_name -> cellindex.peer.v1.DescriptorVersion
+	33, // 34: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	34, // 35: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	49, // 36: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	35, // 37: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	36, // 38: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	37, // 39: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	48, // 40: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
+	29, // 41: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
+	9,  // 42: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
+	50, // 43: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 44: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	51, // 45: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	19, // 46: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
+	21, // 47: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	5,  // 48: cellindex.peer.v1.NodeService.DeleteInitialPlacement:input_type -> cellindex.peer.v1.DeleteInitialPlacementRequest
+	23, // 49: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	25, // 50: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	26, // 51: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
+	2,  // 52: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	15, // 53: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	20, // 54: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
+	22, // 55: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	6,  // 56: cellindex.peer.v1.NodeService.DeleteInitialPlacement:output_type -> cellindex.peer.v1.DeleteInitialPlacementResponse
+	47, // 57: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	52, // 58: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	27, // 59: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
+	52, // [52:60] is the sub-list for method output_type
+	44, // [44:52] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_node_proto_init() }

@@ -77,6 +77,19 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		}
 		r.Replicas = tmpContainer
 	}
+	if rhs := m.RunningRestores; rhs != nil {
+		tmpContainer := make([]*v1.RestoreBucketRequest, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface {
+				CloneVT() *v1.RestoreBucketRequest
+			}); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.RestoreBucketRequest)
+			}
+		}
+		r.RunningRestores = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -965,6 +978,29 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	}
 	if this.MapBackupFailure != that.MapBackupFailure {
 		return false
+	}
+	if len(this.RunningRestores) != len(that.RunningRestores) {
+		return false
+	}
+	for i, vx := range this.RunningRestores {
+		vy := that.RunningRestores[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.RestoreBucketRequest{}
+			}
+			if q == nil {
+				q = &v1.RestoreBucketRequest{}
+			}
+			if equal, ok := interface{}(p).(interface {
+				EqualVT(*v1.RestoreBucketRequest) bool
+			}); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	if !this.InitialPlacement.EqualVT(that.InitialPlacement) {
 		return false
@@ -2260,6 +2296,32 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if len(m.RunningRestores) > 0 {
+		for iNdEx := len(m.RunningRestores) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.RunningRestores[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.RunningRestores[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xea
+		}
 	}
 	if len(m.MapBackupFailure) > 0 {
 		i -= len(m.MapBackupFailure)
@@ -4492,6 +4554,18 @@ func (m *NodeReport) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.RunningRestores) > 0 {
+		for _, e := range m.RunningRestores {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.InitialPlacement != nil {
 		l = m.InitialPlacement.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5921,6 +5995,48 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MapBackupFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningRestores", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunningRestores = append(m.RunningRestores, &v1.RestoreBucketRequest{})
+			if unmarshal, ok := interface{}(m.RunningRestores[len(m.RunningRestores)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.RunningRestores[len(m.RunningRestores)-1]); err != nil {
+					return err
+				}
+			}
 			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {

@@ -63,6 +63,9 @@ func (s *Service) RestoreBucket(
 	if err := request.Time.CheckValid(); err != nil {
 		return nil, grpcstatus.Errorf(codes.InvalidArgument, "time: %v", err)
 	}
+	if !request.DryRun {
+		defer s.running.addRequest(request)()
+	}
 	order.Time, order.DryRun, order.RestoreId = request.Time, request.DryRun, request.RestoreId
 	order.AcceptUnverifiedLocations = request.AcceptUnverifiedLocations
 	order.AcceptFreedLocations, order.RestoreSettings = request.AcceptFreedLocations, request.RestoreSettings

@@ -52,6 +52,7 @@ type Service struct {
 	commitSlot *semaphore.Weighted
 	// durableHandovers is nil, or has been stored by most nodes and the backup store.
 	durableHandovers atomic.Pointer[cellindexv1.Handovers]
+	running          runningRestores
 }
 
 // NewService starts no goroutine.

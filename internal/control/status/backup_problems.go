@@ -31,7 +31,9 @@ func findBackupProblems(regionID string, cells []*CellView, reports Reports) (pr
 	for _, cell := range cells {
 		backup, name := cell.Leader.GetCell().GetBackup(), cell.Status.Id
 		for _, restore := range cell.Leader.GetCell().GetStoppedRestores() {
-			addProblem("restore_unfinished", name, DescribeStoppedRestore(regionID, restore))
+			if restore.DryRun || !reports.isRestoreRunning(restore) {
+				addProblem("restore_unfinished", name, DescribeStoppedRestore(regionID, restore))
+			}
 		}
 		maxLag := max(maxBackupLag, 3*cell.Leader.GetCell().GetRetention().GetUploadInterval().AsDuration())
 		if backup.GetDiverged() {
@@ -56,6 +58,18 @@ func findBackupProblems(regionID string, cells []*CellView, reports Reports) (pr
 		}
 	}
 	return slices.Concat(problems, findGarbageProblems(cells), findStoppedStandbys(regionID, cells))
+}
+
+func (r Reports) isRestoreRunning(restore *cellindexv1.RestoreBucketRequest) bool {
+	for _, report := range r {
+		for _, running := range report.RunningRestores {
+			if running.Account == restore.Account && running.Bucket == restore.Bucket &&
+				running.Time.AsTime().Equal(restore.Time.AsTime()) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findStoppedStandbys names one bucket of each cell.

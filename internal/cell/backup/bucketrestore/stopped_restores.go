@@ -14,8 +14,12 @@ import (
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
-// restoreReportInterval bounds the delay until a cell reports the restore of a bucket that has moved into it.
-const restoreReportInterval = 30 * time.Second
+const (
+	// restoreReportInterval bounds the delay until a cell reports the restore of a bucket in a range that it has gained.
+	restoreReportInterval = 30 * time.Second
+	// ownershipReportDelay limits the rate of the reports that changes of ownership cause.
+	ownershipReportDelay = time.Second
+)
 
 // restoreScan finds the restores of a replaced backup that the settings do not list. The command can have failed
 // to read their holds.
@@ -49,6 +53,7 @@ func (s *Service) runRestoreReports(t *upload.Term) {
 	ticker := time.NewTicker(restoreReportInterval)
 	defer ticker.Stop()
 	for {
+		_, ownershipChanged := t.Leader.Ownership()
 		// The inherited restores must not wait for the store.
 		reportStoppedRestores(t, holds, scan.restores)
 		// The shipper reports a failure of the store.
@@ -59,6 +64,13 @@ func (s *Service) runRestoreReports(t *upload.Term) {
 		select {
 		case <-ticker.C:
 			scan.updateRestores(t)
+		case <-ownershipChanged:
+			select {
+			case <-time.After(ownershipReportDelay):
+			case <-t.ReportRequests:
+			case <-t.Context.Done():
+				return
+			}
 		case <-t.ReportRequests:
 		case <-t.Leader.Restorer.GetAdoptions():
 		case <-t.Context.Done():
@@ -137,6 +149,12 @@ func reportStoppedRestores(t *upload.Term, holds []backup.HoldName, scanned []in
 		}
 	}
 	state, _ := t.Leader.Ownership()
+	for _, record := range state.ListOwned() {
+		// The hold of a bucket that has moved here is in the backup of another cell.
+		if key := record.Span.First; key == record.Span.Last && !record.Span.IsPartial() {
+			minTimeByKey[key] = time.Time{}
+		}
+	}
 	view := t.Store.NewView()
 	defer view.Close()
 	var stopped []*cellindexv1.RestoreBucketRequest
