@@ -377,8 +377,8 @@ func (e *Evaluator) FinishRestore(
 		return err
 	}
 	record, err := order.ReadRecord(transaction)
-	lacksChanges := scope.ProtocolVersion >= restoreStateProtocolVersion && !record.hasAllChanges && record.Result == nil
-	if err != nil || record.StartTime.IsZero() || lacksChanges {
+	lacksChanges := !record.hasAllChanges && scope.ProtocolVersion >= restoreStateProtocolVersion
+	if err != nil || record.StartTime.IsZero() || (lacksChanges && record.Result == nil) {
 		return cmp.Or[error](err, errRestoreNotRunning)
 	}
 	bucket.setScope(scope)

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// restoreReportInterval bounds the delay until a cell reports the restore of a bucket in a range that it has gained.
+	// restoreReportInterval bounds the delay until a cell reports the restores in a range that it has gained.
 	restoreReportInterval = 30 * time.Second
 	// ownershipReportDelay limits the rate of the reports that changes of ownership cause.
 	ownershipReportDelay = time.Second
