@@ -194,18 +194,16 @@ func TestRestoreDoesNotFinishAfterItsFirstPartitionHasLostSteps(t *testing.T) {
 				RoutingKey: partitions[0].Span.First[:], PartitionKey: partitions[index].Span.StartKey,
 				Time: request.Time, RestoreId: request.RestoreId, FinalResult: result,
 			}
-			if result != nil {
-				order.CheckTime = p.newRestoreRequest(target).RestoreId
-			}
+			order.CheckTime = p.newRestoreRequest(target).RestoreId
 			_, err := leader.RestoreBucket(t.Context(), order)
 			return err
 		}
-		require.NoError(t, callPartition(1, nil))
 		p.destroyAndRestart(others)
 		p.recoverCellFrom(p.source, survivor.Name)
 		p.waitForRestoreReport(target, true)
 		p.reconnect()
 
+		require.NoError(t, callPartition(1, nil))
 		require.ErrorContains(t, callPartition(0, &cellindexv1.BucketRestorePlan{Applied: true}), "repeat the command")
 		p = newSplitProbe(p.restoreProbe)
 		require.NoError(t, p.restoreBucket(target))
