@@ -13,6 +13,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [allocation-failure-closes-replicas](allocation-failure-closes-replicas.md) | A lack of memory closed intact replicas |
 | [announced-move-epoch](announced-move-epoch.md) | A recovery underestimated the epoch of an announced move |
 | [anonymous-release](anonymous-release.md) | `maintenance end` released another operator's reservation |
+| [archive-blocked-by-failed-copy](archive-blocked-by-failed-copy.md) | A replica whose log directory was damaged could not be archived |
 | [archive-partial-export](archive-partial-export.md) | `cell export-archive` exported the unfinished copy of a move |
 | [audit-fills-disk](audit-fills-disk.md) | Refused calls filled the disk with audit records |
 | [audit-log-on-full-disk](audit-log-on-full-disk.md) | Commands took effect without an audit record on a full disk |
@@ -28,6 +29,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [balancer-returns-to-hung-node](balancer-returns-to-hung-node.md) | The balancer returned leaders to a node that accepted no connection |
 | [blob-repair-test-leader](blob-repair-test-leader.md) | A test of backup repairs assumed one leader |
 | [blocked-leader-port](blocked-leader-port.md) | An open call stream delayed the transfer from a leader with a blocked port |
+| [blocked-log-stops-node](blocked-log-stops-node.md) | A node waited for the reader of its log |
 | [bucket-restore-no-fallback](bucket-restore-no-fallback.md) | A bucket restore did not avoid a damaged snapshot |
 | [busy-client-slow-link](busy-client-slow-link.md) | A busy client never left a link without bandwidth |
 | [cancel-import-listing](cancel-import-listing.md) | `ListBuckets` omitted a bucket after a canceled import |
@@ -44,6 +46,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [client-long-round-trip](client-long-round-trip.md) | A client could not connect over a round trip of 2.2 s |
 | [client-shares-span-clock](client-shares-span-clock.md) | A client used one clock for two spans |
 | [clone-of-stopped-region](clone-of-stopped-region.md) | A clone of a stopped region made its original suspect |
+| [closed-partition-needs-first-cell](closed-partition-needs-first-cell.md) | A closed partition needs the cell of the first |
 | [cold-listing-starves](cold-listing-starves.md) | A listing of cold blocks waited behind new calls |
 | [commands-report-false-success](commands-report-false-success.md) | The restart script and `cell-limits` exited 0 without an effect |
 | [completion-checksum](completion-checksum.md) | The import refused an object with a completion's checksum |
@@ -59,6 +62,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [corrupt-read-reported-as-loss](corrupt-read-reported-as-loss.md) | One corrupted download was reported as the loss of a cell |
 | [corrupt-read-restores-older-map](corrupt-read-restores-older-map.md) | One corrupted download restored an earlier routing map |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost on the request path |
+| [credentials-comment-is-key](credentials-comment-is-key.md) | A comment in the gateway's credentials file was a valid key |
 | [damage-spreads-to-reads](damage-spreads-to-reads.md) | The damage of one file spread to concurrent downloads |
 | [deadline-of-another-partition](deadline-of-another-partition.md) | The manual's deadline failed every write to a later partition |
 | [default-retention-too-long](default-retention-too-long.md) | With one voter down, a fast clock lengthened a default retention |
@@ -113,11 +117,15 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [failed-spare-fails-log](failed-spare-fails-log.md) | One failed creation of a spare failed the log later |
 | [false-epoch-hides-move](false-epoch-hides-move.md) | A false epoch hid a running move |
 | [false-record-second-owner](false-record-second-owner.md) | A false record in a dispute's peer gave two owners |
+| [false-unfinished-restore](false-unfinished-restore.md) | `status` reported restores as unfinished that were running or had finished |
 | [fast-clock-disables-restores](fast-clock-disables-restores.md) | A fast clock of the control leader ended every restore |
+| [fast-clock-forgets-moves](fast-clock-forgets-moves.md) | A fast clock made the control cell forget each new move |
+| [fast-clock-reports-loss](fast-clock-reports-loss.md) | One wrong clock made complete backups look short |
 | [feed-cursor-too-large](feed-cursor-too-large.md) | A reader's own cursor was too large |
 | [fenced-majority](fenced-majority.md) | An interrupted recovery could not be completed during an upgrade |
 | [fenced-majority-earlier-archive](fenced-majority-earlier-archive.md) | The recovery of a fenced majority could start from an earlier archive |
 | [first-cursor-omits-changes](first-cursor-omits-changes.md) | A feed omitted changes in the ranges that its first page had not reached |
+| [first-partition-loses-steps](first-partition-loses-steps.md) | A restore exited 0 although its first partition had lost steps |
 | [first-write-slow-disks](first-write-slow-disks.md) | A client's first write needed two commits |
 | [flood-below-capacity](flood-below-capacity.md) | A flood on pinned cores |
 | [follower-outage-moves-control-leader](follower-outage-moves-control-leader.md) | A control follower's own outage made it the leader |
@@ -158,6 +166,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [handover-gaps](handover-gaps.md) | A handover was missing, or stopped a bucket without a recovery |
 | [handshake-collapse](handshake-collapse.md) | Clients that started together stopped small nodes |
 | [held-probes](held-probes.md) | Large probes exhausted followers |
+| [hold-gaps](hold-gaps.md) | Four more ways past a standby's hold |
 | [hold-hides-last-deletions](hold-hides-last-deletions.md) | A follower missed the last deletions of a deleted source |
 | [hot-bucket-below-capacity](hot-bucket-below-capacity.md) | A hot bucket on pinned cores |
 | [hot-leader-cannot-receive](hot-leader-cannot-receive.md) | A hot leader that cannot receive, repeated |
@@ -199,6 +208,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [large-entries](large-entries.md) | A large log entry caused elections |
 | [large-write-ids](large-write-ids.md) | An export with large write IDs could not be imported |
 | [late-commit-after-outage](late-commit-after-outage.md) | A generated deadline that outlasted its call |
+| [late-putversion-revives-deletion](late-putversion-revives-deletion.md) | A repeated `PutVersion` brought back a deleted version |
 | [late-timeouts](late-timeouts.md) | Calls ended after their timeout |
 | [later-deadline](later-deadline.md) | A repetition whose deadline outlived the result |
 | [layout-1-segments](layout-1-segments.md) | A check did not cover the segments of backup layout 1 |
@@ -218,6 +228,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [lost-cell-lowers-shares](lost-cell-lowers-shares.md) | A lost cell lowered a healthy cell's share of a router |
 | [lost-cell-marks-ignored](lost-cell-marks-ignored.md) | A region restore ignored what a lost cell had released |
 | [lost-demotion](lost-demotion.md) | A recovery made a former source an owner again |
+| [lost-last-record](lost-last-record.md) | A damaged last record, or a lost segment with one record, passed for a torn write |
 | [lost-partition-cancels-healthy-part](lost-partition-cancels-healthy-part.md) | A lost partition's full share canceled the healthy part of a deletion |
 | [lost-partition-fills-healthy-share](lost-partition-fills-healthy-share.md) | Deletions that waited for a lost partition used up a healthy cell's share of a router |
 | [lost-proxy-delay](lost-proxy-delay.md) | A lost proxy delayed the writes of another cell by 0.33 s |
@@ -259,7 +270,6 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [null-version-order](null-version-order.md) | The order of a null version depended on the order of the calls |
 | [old-node-lowers-cell-protocol](old-node-lowers-cell-protocol.md) | A recovery through a node of cc5e1e73 lowered a cell's protocol version |
 | [old-promotion-blocks-enable](old-promotion-blocks-enable.md) | A promotion by the previous release blocked `backup enable` in the source |
-| [open-replication-bugs](open-replication-bugs.md) | Two bugs of replication that remain open |
 | [operations-exclude](operations-exclude.md) | Operations on a whole bucket did not exclude each other |
 | [orphaned-move](orphaned-move.md) | A destination kept a canceled move for good |
 | [outage-hides-successor](outage-hides-successor.md) | An outage of a disabled backup's store hides the next backup |
@@ -308,6 +318,8 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [recovery-from-fenced-replica](recovery-from-fenced-replica.md) | A recovery trusted the claims of an earlier incarnation |
 | [recovery-hides-upper-partition](recovery-hides-upper-partition.md) | A recovery to before the first split hid the later partition |
 | [recovery-ignores-newer-backup](recovery-ignores-newer-backup.md) | `cell recover` lost writes that the backup had |
+| [recovery-ignores-terms](recovery-ignores-terms.md) | A recovery ignored what the backup knew about its replica |
+| [recovery-leaks-bytes](recovery-leaks-bytes.md) | A recovery leaked the bytes of lost writes in five ways |
 | [recovery-loss-time](recovery-loss-time.md) | A recovery's plan dated the loss too late |
 | [recovery-needs-third-rack](recovery-needs-third-rack.md) | The recoveries were refused while one of three racks was down |
 | [recovery-raises-protocol](recovery-raises-protocol.md) | A cell recovered during an upgrade stayed on one replica |
@@ -333,6 +345,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [relocated-copy-freed](relocated-copy-freed.md) | The only copy of a lost relocation was called unreferenced |
 | [relocation-livelock](relocation-livelock.md) | A change of only the storage class never ended for a late part |
 | [renamed-archive-unreadable](renamed-archive-unreadable.md) | An archive with a name of the operator's choice became unreadable |
+| [repair-revives-discarded-record](repair-revives-discarded-record.md) | A second torn write completed a discarded record |
 | [repeated-empty-import](repeated-empty-import.md) | The repeated import of an empty export succeeded on a bucket with objects |
 | [repeated-voter-creation](repeated-voter-creation.md) | A repeated creation gave one voter ID to two data directories |
 | [request-id-across-partitions](request-id-across-partitions.md) | A request ID that is reused in another partition goes undetected |
@@ -354,6 +367,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [resume-stops-restored-owner](resume-stops-restored-owner.md) | `garbage resume` stops the writes of a bucket that was cut over to a restored region |
 | [resumed-init-other-placement](resumed-init-other-placement.md) | A resumed `init` gave one replica ID to two nodes |
 | [resumed-restore-delivery-loss](resumed-restore-delivery-loss.md) | An import accepted freed locations after a resumed restore |
+| [resumed-restore-removes-new-keys](resumed-restore-removes-new-keys.md) | A resumed bucket restore deleted keys that were written during it |
 | [retention-merge](retention-merge.md) | A retention command reverted the settings that it had missed |
 | [retention-mutex-hung-simulation](retention-mutex-hung-simulation.md) | Concurrent changes of the retention settings hung a simulation |
 | [retention-removal-other-key](retention-removal-other-key.md) | The removal of a retention acted on another key or version |
@@ -379,11 +393,13 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [scrub-majority](scrub-majority.md) | A scrub stopped a cell that had an intact replica |
 | [scrub-stalled-disk](scrub-stalled-disk.md) | `cell scrub` hung on a stalled disk |
 | [second-copy-hides-restore](second-copy-hides-restore.md) | A copy of a copy hid a half-restored bucket |
+| [second-gateway-removes-uploads](second-gateway-removes-uploads.md) | A second gateway on one data directory removed the first one's uploads |
 | [self-copy-of-null-version](self-copy-of-null-version.md) | A copy of a noncurrent `null` version undid a PUT |
 | [server-role-unchecked](server-role-unchecked.md) | A router's certificate passed as a node's |
 | [shared-setting-names](shared-setting-names.md) | `backup verify` read the cell count of `init` as a list of cells |
 | [short-timeout-delay-limit](short-timeout-delay-limit.md) | One short timeout lowered every account's delay limit |
 | [silence-after-an-answer](silence-after-an-answer.md) | A peer that was lost after an answer was never pinged again |
+| [skipped-incarnation](skipped-incarnation.md) | A recovery in a copy of the region made some times unrestorable |
 | [slow-clock-restores-wrong-state](slow-clock-restores-wrong-state.md) | After a recovery, a leader's slow clock made a restore return another state |
 | [slow-leader-link](slow-leader-link.md) | A leader with too little bandwidth kept leading |
 | [slow-network](slow-network.md) | Long round trips prevented elections |
@@ -394,8 +410,10 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [snapshot-test-gaps](snapshot-test-gaps.md) | Two changed snapshot tests left faults uncovered |
 | [span-time-goes-back](span-time-goes-back.md) | Span time that went back at a failover |
 | [split-after-merge-no-bucket](split-after-merge-no-bucket.md) | `bucket split` called a merging bucket absent |
+| [split-deletion-scans-uploads](split-deletion-scans-uploads.md) | The deletion of a split bucket scanned uploads inside log entries |
 | [split-never-catches-feed](split-never-catches-feed.md) | A split under a load of large changes never catches up with the feed |
 | [split-restore-phases](split-restore-phases.md) | The restore of a split bucket removed new keys, or stopped halfway |
+| [split-settings-unavailable](split-settings-unavailable.md) | The settings of a split bucket needed one link, fast commits and a pause between changes |
 | [stale-bootstrap](stale-bootstrap.md) | A paused control leader recreated a lost voter with an empty log |
 | [stale-claim](stale-claim.md) | A delayed or repeated command changed a role that it had not read |
 | [stale-incarnation-start](stale-incarnation-start.md) | A recovery by the previous release inherited the start time of an earlier incarnation |
@@ -419,6 +437,8 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [stuck-replication](stuck-replication.md) | A replication or cutover could not finish, and left no region writable |
 | [successor-with-backlog](successor-with-backlog.md) | The leadership went to a follower with its own backlog |
 | [survivor-age-wrong-clock](survivor-age-wrong-clock.md) | A wrong clock made an old survivor look recent |
+| [tests-depend-on-free-disk-fraction](tests-depend-on-free-disk-fraction.md) | Local regions failed on a large disk with a few GiB left |
+| [timeouts-below-one-commit](timeouts-below-one-commit.md) | Fixed timeouts that one slow commit exceeds |
 | [unacknowledged-restore](unacknowledged-restore.md) | A repeated region restore exited with 0 and changed nothing |
 | [unchecked-source](unchecked-source.md) | The replicator copied the deletion or the loss of its source |
 | [uncommitted-tail-hides-rollback](uncommitted-tail-hides-rollback.md) | Uncommitted entries hid a rollback in place |
