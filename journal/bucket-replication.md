@@ -73,3 +73,17 @@ at 17,100 to 21,000 writes per second.
 
 The first copy, always of an unsplit bucket, wrote 49,600 to 64,200 versions per second in the twelve runs. The pause has about
 15 sequential calls, so it grows with the round trip between the regions. That was not measured.
+
+## A thousand partitions
+
+Two local regions of 3 data nodes and 8 cells each had the bucket in 1,024 partitions, and shared 4 cores with the command and one writer of
+240 to 560 PUTs per second. The bucket had up to 19,797 small objects, and the exports were equal afterwards.
+
+| Step | Result |
+|---|---|
+| First copy of 3,811 objects, with the feed's start | 11 s |
+| `--follow` for 25 s | A lag of 9 ms to 1.2 s. The command used 0.9 cores |
+| Three cutovers, the last two with a comparison of all keys | 13, 16 and 26 s, with write pauses of 2.8, 2.7 and 2.0 s |
+
+`fetchHistoryIDs` and the hold had parsed the whole routing map for each call. They now use the client's parsed map. That change was
+made before these runs, so its gain was not measured. Nor were real links, or large partitions.

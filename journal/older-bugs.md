@@ -7,7 +7,7 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | Name | State | Detail |
 |---|---|---|
 | `recovery-loses-cutover` | Fixed | The control cell records each handover |
-| `promoted-lagging-standby` | Fixed | [No hold expires](bugs/lagging-standby.md), and a standby without one is not promoted by default |
+| `promoted-lagging-standby` | Fixed | [No hold expires](bugs/lagging-standby.md), and a standby without one is not promoted by default. A recovery can [lose a new hold](../docs/reference/known-issues.md#recovery-loses-hold) |
 | `pause-lost-with-replicas` | Fixed | [Half of the nodes store a pause](bugs/pause-lost-with-replicas.md) |
 | `import-of-freed-or-shared-locations` | Proved | [The file and the region are the same whether or not another system has the location](impossible-index-fixes.md#import-of-freed-or-shared-locations) |
 | `redelivered-garbage-frees-reused-location` | Fixed | The gateway labels older blobs before it collects |

@@ -149,6 +149,9 @@ func (r *replicator) adoptSource(ctx context.Context, pair bucketPair) error {
 	case isCopy && r.isCursorValid(ctx): // The checkpoint is from protocol version 5.
 	case isCopy:
 		if !r.Overwrite {
+			if err := r.restoreHold(ctx); err != nil {
+				return err
+			}
 			if err := r.checkSourceHasEveryCopy(ctx); err != nil {
 				return err
 			}

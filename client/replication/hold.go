@@ -40,9 +40,9 @@ func hashKey(key string) uint64 {
 
 // holdResult combines the responses of all partitions to HoldGarbage.
 type holdResult struct {
-	marks                    partitionMarks
-	earlierHolds             []string
-	hasEnded, hasHeldGarbage bool
+	marks                           partitionMarks
+	earlierHolds                    []string
+	isNew, hasEnded, hasHeldGarbage bool
 }
 
 // garbageHold is the state of one attempt's hold.
@@ -85,15 +85,11 @@ func (r *replicator) createHold(ctx context.Context) error {
 		return nil
 	}
 	err := r.holdPartitions(ctx, nil)
-	isRefused := errors.Is(err, cellindexv1.Error_PERMISSION_DENIED) ||
-		errors.Is(err, cellindexv1.Error_PRECONDITION_FAILED)
 	switch {
-	case isRefused && !r.AcceptFreedLocations:
-		return fmt.Errorf("%w: the source cannot hold its garbage for the standby: %s. Correct that, or pass "+
-			"--accept-freed-locations", ErrRefused, cellindexv1.AsError(err).Message)
+	case errors.Is(err, cellindexv1.Error_PRECONDITION_FAILED):
+		return fmt.Errorf("%w: %w", ErrRefused, err)
 	// The leader of a later partition can be a node without the method. It finds no body in the request.
-	case isRefused, errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT),
-		errors.Is(err, cellindexv1.Error_NOT_IMPLEMENTED):
+	case errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT), errors.Is(err, cellindexv1.Error_NOT_IMPLEMENTED):
 		r.Logger.Warn("the source frees the bytes of a lagging standby after its grace period", "error", err)
 		return nil
 	case err != nil:
@@ -106,6 +102,24 @@ func (r *replicator) createHold(ctx context.Context) error {
 		r.Logger.Warn("the source is a standby without a hold, so its owner frees bytes that this copy can reference")
 	}
 	return err
+}
+
+// restoreHold precedes the comparison with a recovered source, which can have lost the hold, and be refused.
+// That counts as a change only if a partition lacks the hold.
+func (r *replicator) restoreHold(ctx context.Context) error {
+	if !r.checkpoint.IsHeld {
+		return nil
+	}
+	hadChanged := r.hasChanged.Load()
+	result, err := r.sendHold(ctx, r.Source, r.newHoldRequest(), nil)
+	if err == nil {
+		r.hasChanged.Store(hadChanged || result.isNew)
+	}
+	return err
+}
+
+func (r *replicator) newHoldRequest() *cellindexv1.HoldGarbageRequest {
+	return &cellindexv1.HoldGarbageRequest{BucketId: r.checkpoint.SourceBucketID, Standby: r.nameDestination()}
 }
 
 // recordCatchUp follows a pass over the feed with a complete copy.
@@ -166,8 +180,7 @@ func (r *replicator) endHoldOfEmptyStandby(ctx context.Context) error {
 
 // holdPartitions advances the hold to confirmed, which may be nil, and takes new marks.
 func (r *replicator) holdPartitions(ctx context.Context, confirmed partitionMarks) error {
-	request := &cellindexv1.HoldGarbageRequest{BucketId: r.checkpoint.SourceBucketID, Standby: r.nameDestination()}
-	result, err := r.sendHold(ctx, r.Source, request, confirmed)
+	result, err := r.sendHold(ctx, r.Source, r.newHoldRequest(), confirmed)
 	if err != nil {
 		return err
 	}
@@ -197,6 +210,7 @@ func (r *replicator) sendHold(
 		defer mutex.Unlock()
 		result.marks[hashKey(key)] = response.Mark
 		result.earlierHolds = append(result.earlierHolds, response.EarlierHolds...)
+		result.isNew = result.isNew || !slices.Contains(response.EarlierHolds, template.Standby)
 		result.hasEnded = result.hasEnded || response.HasEnded
 		result.hasHeldGarbage = result.hasHeldGarbage || response.HasHeldGarbage
 	}

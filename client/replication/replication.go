@@ -45,9 +45,6 @@ type Config struct {
 	// Overwrite accepts a destination with versions that are no copy of this source, or that a recovery of the
 	// source can have lost, and deletes them. It applies only to the state at the start of the run.
 	Overwrite bool
-	// AcceptFreedLocations continues if the source refuses to hold its garbage for the standby, as it does without
-	// write access. IsHeld is then false.
-	AcceptFreedLocations bool
 	// ReportProgress, if set, is called after each batch and each failure, on the goroutine of Run.
 	ReportProgress func(Progress)
 	// Logger defaults to slog.Default().

@@ -20,7 +20,6 @@ type replicateOptions struct {
 	// destination has the settings of the --to flags.
 	destination                   environment
 	follows, cutsOver, overwrites bool
-	acceptsFreedLocations         bool
 }
 
 func newBucketReplicateCommand(env *environment) *cobra.Command {
@@ -59,8 +58,6 @@ The command refuses a destination that has other data, unless --overwrite is set
 	flags.BoolVar(&options.cutsOver, "cutover", false, "Move the writes and the garbage to the destination")
 	flags.BoolVar(&options.overwrites, "overwrite", false,
 		"Delete the versions of a destination that is no standby of this bucket")
-	flags.BoolVar(&options.acceptsFreedLocations, "accept-freed-locations", false,
-		"Continue if the source refuses to hold its garbage for the standby, as without write access")
 	_ = command.MarkFlagRequired("to-endpoints") // The flag exists.
 	command.MarkFlagsMutuallyExclusive("follow", "cutover")
 	return command
@@ -96,7 +93,6 @@ func (o *replicateOptions) replicateBucket(
 	config := replication.Config{
 		Source: source, Destination: destination, Account: address.account, Bucket: address.bucket,
 		Overwrite: o.overwrites, ReportProgress: newReplicationPrinter(env), Logger: env.logger,
-		AcceptFreedLocations: o.acceptsFreedLocations,
 	}
 	if o.follows {
 		config.Mode = replication.Follow

@@ -24,5 +24,14 @@ because an attempt needed the source. A running follower now claims the standby 
 **Cost.** One more read of the destination for each advance of a hold. In a chain: one more write per partition of B, and up to
 90 bytes per partition in the checkpoint. A stopped C stops A's garbage, and `status` reports that in both regions.
 
-**Not fixed.** A recovery to a time before a source's first hold loses it. The grace period counts from the source's change, so it
-protects no download that began in a standby which lagged by more than that period. The manual states both.
+**Not fixed.** The grace period counts from the source's change, so it protects no download that began in a standby which lagged by
+more than that period. The manual states that.
+
+## recovery-loses-hold
+
+A recovery to a time before a source's first hold loses it. The replicator was then refused before it created one, so a running follower
+left the standby's only copies without protection. It now creates the hold before that comparison: `TestRefusedRunRestoresALostHold`.
+Without a run inside the grace period the bug remains, with an expected failure.
+
+A fix is left to try, and was not built: the control cell could list the buckets with holds, like the [handovers](lost-demotion.md). Each
+first copy would then need the control cell, and beyond the list's 256 names a recovery would stop the garbage of whole accounts.

@@ -21,9 +21,9 @@ code for every other end of a hold found six more ways to the same result:
 | When anyone disabled the feed, which ended the holds of all standbys | Holds are independent of the feed |
 | When the source was emptied and deleted, which is when one needs a standby most | The hold outlasts the bucket. It ends once a mark from after the deletion is confirmed |
 | When a ninth standby replaced a hold, or a merge joined more than 8 | The 17th, and such a merge, are refused |
-| When the command lacked write access, after a warning | It is refused without `--accept-freed-locations` |
+| When the command lacked write access, after a warning | The case is deleted: no certificate can read a bucket without writing it |
 | When the source was cut over to a third region | The cutover creates each other hold in its destination, before the promotion |
-| When it was a former source, a copy of an unheld standby, or one of the previous release | Its checkpoint lacks `isHeld`, and `bucket promote` refuses it without that flag |
+| When it was a former source, a copy of an unheld standby, or one of the previous release | Its checkpoint lacks `isHeld`, and `bucket promote` refuses it without `--accept-freed-locations` |
 
 What remains: the writes of the lag exist only in the source, and `--confirm` accepts their loss. A recovery of the source to
 a time before its first hold loses that like any other write. A forced promotion cannot learn of the source's other standbys.

@@ -20,6 +20,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 	"github.com/vokara/cellindex/internal/testing/verify/changes"
@@ -279,6 +280,25 @@ func TestFormerSourceIsPromotedOnlyWithAHold(t *testing.T) {
 		output := destination.RequireCLI("bucket", "release-hold", bucketName, standby, "--confirm", "--output", "json")
 		require.Contains(t, output, expected)
 	}
+}
+
+func TestCertificateOfOneAccountHoldsGarbageAndCutsOver(t *testing.T) {
+	t.Parallel()
+	p := startRegions(t, 1)
+	p.regions[0].RequireCLI("bucket", "create", bucketName)
+	identity := security.Identity{Name: "limited", Role: security.RoleFrontend, Accounts: []string{changes.Account}}
+	var arguments []string
+	for i, flag := range []string{"--certs-dir", "--to-certs-dir"} {
+		directory, err := p.regions[i].IssueCertificate(identity)
+		require.NoError(t, err)
+		arguments = append(arguments, flag, directory)
+	}
+	p.regions[0].RequireCLI(append(p.buildCommand(), arguments...)...)
+	state, err := p.clients[0].GetBucketStandby(t.Context(),
+		&cellindexv1.GetBucketStandbyRequest{Account: changes.Account, Bucket: changes.Bucket})
+	require.NoError(t, err)
+	require.Len(t, state.Holds, 1)
+	p.regions[0].RequireCLI(append(p.buildCommand("--cutover"), arguments...)...)
 }
 
 // These are the steps of docs/using/bucket-replication.md.

@@ -187,3 +187,27 @@ func TestFollowerAppliesTheLastDeletionsAfterAnInterruption(t *testing.T) {
 		require.Equal(t, []string{"replicated"}, p.collectSourceGarbage())
 	})
 }
+
+// runWithLostHold recovers the source to a time before its first copy, which has the location "replicated".
+func runWithLostHold(t *testing.T, test func(*testing.T, regionPair)) {
+	t.Parallel()
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p := &cutoverProbe{restoreProbe: newRestoreProbe(newBackupRun(region))}
+		p.pair = newRegionPair(region, startRegion(t, Config{Seed: 1}), bulkName, bulkName)
+		p.pair.putLocation("k", "replicated")
+		p.loseWrites(func() {
+			p.pair.putLocation("lost", "only in the standby")
+			p.pair.catchUp()
+		})
+		test(t, p.pair)
+	})
+}
+
+func TestRefusedRunRestoresALostHold(t *testing.T) {
+	runWithLostHold(t, func(t *testing.T, p regionPair) {
+		require.ErrorIs(t, p.run(t.Context(), replication.CatchUp), replication.ErrRefused)
+		p.requireRefusal(replication.CatchUp, "can have the only copy")
+		p.putLocation("k", "later")
+		require.Empty(t, p.collectSourceGarbage())
+	})
+}

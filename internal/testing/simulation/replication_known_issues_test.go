@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
@@ -16,5 +17,12 @@ func TestOverwrittenDestinationFreesItsOwnGarbage(t *testing.T) {
 		p.Overwrite = true
 		p.catchUp()
 		knownissue.ExpectFailure(t, "demotion-drops-garbage", len(backward.collectSourceGarbage()) == 0)
+	})
+}
+
+func TestRecoveredSourceFreesNoLocationOfItsStandby(t *testing.T) {
+	runWithLostHold(t, func(t *testing.T, p regionPair) {
+		p.putLocation("k", "later")
+		knownissue.ExpectFailure(t, "recovery-loses-hold", slices.Contains(p.collectSourceGarbage(), "replicated"))
 	})
 }
