@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -55,6 +56,28 @@ func TestWritesDuringASplitAddNothingToItsTransfer(t *testing.T) {
 	require.NoError(t, f.countRecords(split))
 	require.NoError(t, f.finishSplit(split))
 	f.requireExactRecords()
+}
+
+func TestChangesThatFillSeveralChunksDuringASplitKeepTheirContent(t *testing.T) {
+	f := newFeedFixture(t)
+	reader := f.newBucketReader()
+	_, err := f.beginSplit("m")
+	require.NoError(t, err)
+	// One batch exceeds both limits of a chunk.
+	var expected []string
+	for i := range 3 * maxChangeChunkCount {
+		contentType := strings.Repeat("t", 1+i/maxChangeChunkCount*1000)
+		key := fmt.Sprint([]string{"a", "z"}[i%2], i)
+		f.executeRequest(&pb.PutObjectRequest{Key: key, ContentType: contentType, Etag: key})
+		expected = append(expected, key+" "+contentType)
+	}
+	var actual []string
+	for _, change := range reader.catchUp() {
+		if version := change.GetVersion(); version != nil {
+			actual = append(actual, version.Etag+" "+version.ContentType)
+		}
+	}
+	require.Equal(t, expected, actual)
 }
 
 func TestTrimDuringASplitAccountsForChunksThatMoveAfterItsPlan(t *testing.T) {

@@ -99,8 +99,10 @@ func (b *bucketWriter) writeDividedGarbage(header garbageChunk) {
 func (b *bucketWriter) writeDividedChunk(
 	header, items []byte, readKey func(*decoder) []byte, encodeKey func(stream routing.Position) []byte,
 ) (secondSize int) {
+	// valueBuffer holds the content of a change that has filled the previous chunk.
+	buffer := make([]byte, 0, len(header)+len(items))
 	for index, stream := range [...]routing.Position{b.getStart(), b.getPosition(b.transfer.boundary)} {
-		encoded := append(b.valueBuffer, header...)
+		encoded := append(buffer, header...)
 		for d := (decoder{remaining: items}); d.hasMore(); {
 			item := d.remaining
 			if isUpper := string(readKey(&d)) >= b.transfer.boundary; isUpper == (index == 1) {
@@ -108,7 +110,7 @@ func (b *bucketWriter) writeDividedChunk(
 			}
 		}
 		if secondSize = len(encoded) - len(header); secondSize > 0 {
-			b.set(encodeKey(stream), encoded)
+			b.writer.Set(encodeKey(stream), encoded)
 		}
 	}
 	return secondSize
