@@ -15,20 +15,29 @@ import (
 var errNeedsClosing = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, index.ErrNeedsClosing.Error())
 
 var errRoundUnfinished = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE,
-	"a partition has not answered within the call's timeout")
+	"a partition has not answered in time")
 
 // replyMarginDivisor leaves a part of a call's remaining timeout for the reply that says why the call has failed.
 const replyMarginDivisor = 16
 
-// suspendForRound calls finish after the next round of the bucket of call, or shortly before the call's timeout.
-func suspendForRound[Outcome any](rounds *sharedRounds[Outcome], call *Call, finish func(Outcome, error)) {
-	call.Completer.SuspendCall()
+// getWaitDeadline returns a time shortly before the timeout of call, or zero if that has none.
+func (call *Call) getWaitDeadline() time.Time {
 	if call.ExpiryTime.IsZero() {
+		return time.Time{}
+	}
+	return call.ExpiryTime.Add(-time.Until(call.ExpiryTime) / replyMarginDivisor)
+}
+
+// suspendForRound calls finish after the next round of the bucket of call, or at deadline unless that is zero.
+func suspendForRound[Outcome any](
+	rounds *sharedRounds[Outcome], call *Call, deadline time.Time, finish func(Outcome, error),
+) {
+	call.Completer.SuspendCall()
+	if deadline.IsZero() {
 		rounds.joinRound(context.Background(), call.Key, finish)
 		return
 	}
-	remaining := time.Until(call.ExpiryTime)
-	ctx, cancel := context.WithTimeout(context.Background(), remaining-remaining/replyMarginDivisor)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	rounds.joinRound(ctx, call.Key, func(outcome Outcome, err error) {
 		cancel()
 		finish(outcome, err)
@@ -37,7 +46,7 @@ func suspendForRound[Outcome any](rounds *sharedRounds[Outcome], call *Call, fin
 
 // submitAfterClosing submits a DeleteBucket again, with the refusal of any partition.
 func (p *Partitions) submitAfterClosing(call *Call) {
-	suspendForRound(p.closings, call, func(refusal string, err error) {
+	suspendForRound(p.closings, call, call.getWaitDeadline(), func(refusal string, err error) {
 		if refusal == "" && err != nil {
 			call.fail(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "check all partitions of the bucket: %v", err))
 			return
@@ -51,7 +60,7 @@ func (p *Partitions) submitAfterClosing(call *Call) {
 
 // completeAfterPublication withholds the result of call until every partition has the state that it has left.
 func (p *Partitions) completeAfterPublication(call *Call) {
-	suspendForRound(p.publications, call, func(_ publication, err error) {
+	suspendForRound(p.publications, call, call.getWaitDeadline(), func(_ publication, err error) {
 		if err != nil {
 			p.requestMaintenance(call.Key.Start()) // It finishes the publication.
 			call.fail(cellindexv1.Errorf(cellindexv1.Error_OUTCOME_UNKNOWN,
@@ -65,8 +74,13 @@ func (p *Partitions) completeAfterPublication(call *Call) {
 // repeatAfterPublication lets a read of the settings use the state that the next publication spreads. Later changes
 // therefore cannot starve it, and it holds no response while it waits.
 func (p *Partitions) repeatAfterPublication(call *Call) {
-	suspendForRound(p.publications, call, func(published publication, err error) {
-		if err != nil {
+	deadline, leave := p.waitingReads.addRead(call.Key, call.getWaitDeadline())
+	if leave == nil {
+		call.fail(index.ErrUnpublished)
+		return
+	}
+	suspendForRound(p.publications, call, deadline, func(published publication, err error) {
+		if leave(err == nil); err != nil {
 			call.fail(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%s: %v", index.ErrUnpublished.Message, err))
 			return
 		}

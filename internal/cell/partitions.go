@@ -45,6 +45,7 @@ type Partitions struct {
 	publications *sharedRounds[publication]
 	descriptions *sharedRounds[[]*peerpb.BucketStateResult]
 	closings     *sharedRounds[string]
+	waitingReads waitingReads
 	// closingDuration is the time.Duration that the partitions of the last closed bucket have taken to answer.
 	closingDuration atomic.Int64
 	// adoptionSizes has the capacity maxAdoptionSize.

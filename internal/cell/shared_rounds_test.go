@@ -77,6 +77,27 @@ func TestCallsOnASplitBucketAndTheirExchangesEndWithTheTimeout(t *testing.T) {
 	})
 }
 
+func TestFewReadsOfTheSettingsWaitForALostPartition(t *testing.T) {
+	runInSplitRegion(t, func(t *testing.T, r *splitRegion) {
+		r.failExchanges(func(routing.Position, *peerpb.BucketState) bool { return true })
+		r.requireFailure(newVersioningChange(), cellindexv1.Error_OUTCOME_UNKNOWN)
+		var readers sync.WaitGroup
+		var waitingCount atomic.Int32
+		for range 500 {
+			read := r.lower.newKeyedCall(newGetBucket(""))
+			read.ExpiryTime = time.Now().Add(5 * time.Second)
+			readers.Go(func() {
+				waitingCount.Add(1)
+				defer waitingCount.Add(-1)
+				r.lower.requireFailure(read, cellindexv1.Error_UNAVAILABLE)
+			})
+			time.Sleep(2 * time.Millisecond)
+		}
+		require.EqualValues(t, 16, waitingCount.Load())
+		readers.Wait()
+	})
+}
+
 func TestExchangeCommitsOnlyANewState(t *testing.T) {
 	runInSplitRegion(t, func(t *testing.T, r *splitRegion) {
 		r.requireSuccess(&cellindexv1.PutBucketConfigurationRequest{

@@ -24,6 +24,11 @@ closing. A leader has at most 4 MiB of adopted states in flight. Later partition
 
 A description without a commit needs a read barrier, which follows its view. It also succeeds while a move fences the partition.
 
+**A regression of the first version.** An independent tester of this change sent 1,000 reads per second while a partition was down. They
+waited for their timeouts, filled the client's window for the account, and 130 of 400 PUTs to an unsplit bucket failed. Now 16 reads of a
+bucket may wait that long. The others wait only while a publication has succeeded within 250 ms, and are otherwise refused at once, as before.
+Mutations of the whole bucket have no such limit, as before. The test is `TestFewReadsOfTheSettingsWaitForALostPartition`.
+
 **Cost.** While a partition is down, a call fails shortly before its own timeout instead of after 5 s, and a restore refuses after
 15 to 30 s instead of 15 to 20. An exchange can take one more hop. The forwarding needs the new release on the followers.
 
