@@ -3,8 +3,12 @@ package cell
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -76,9 +80,28 @@ func (t Transitions) Resolve(dispute ownership.Dispute, peer *ownership.State, o
 		if err != nil {
 			return err
 		}
+		if t.getReplica().Descriptor().SupportsProtocol(peerpb.ProtocolV6) {
+			if err := inheritRestoreProgress(transaction, next, relinquished); err != nil {
+				return err
+			}
+		}
 		deleteSpans(transaction, relinquished...)
 		return e.setState(transaction, next)
 	})
+}
+
+// inheritRestoreProgress serves each copy of state that begins inside a bucket, at the end of one of deleted.
+func inheritRestoreProgress(transaction kv.Transaction, state *ownership.State, deleted []routing.Span) error {
+	for _, span := range deleted {
+		end := routing.Position{Key: span.Last, ObjectKey: span.EndKey}
+		hasCopy := func(dispute ownership.Dispute) bool { return dispute.HasData && dispute.Span.Contains(end) }
+		if span.EndKey != "" && (state.FindOwned(end) != nil || slices.ContainsFunc(state.Disputes, hasCopy)) {
+			if err := index.InheritRestoreProgress(transaction, end); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Assign proposes ownership.State.Assign.

@@ -14,6 +14,7 @@ type Repair struct {
 	// These are set only if the partition has no record. Its garbage chunks can be in the stream of another.
 	required    rowRequirements
 	hasReleases bool
+	progress    restoreReference
 }
 
 // PlanRepair counts the rows of a partition that NeedsRepair. No call changes them until ApplyRepair.
@@ -26,10 +27,11 @@ func PlanRepair(view kv.Reader, partition routing.Span, pause PauseFunc) (*Repai
 	counted, err := bucket.countUsage(partition, pause)
 	repair := &Repair{partition: partition, counted: counted}
 	if err == nil && !bucket.isStored() {
-		var releaseErr error
+		var releaseErr, progressErr error
 		repair.hasReleases, releaseErr = hasRows(view, encodeSpanRange(releaseKeyspace, partition))
+		repair.progress, progressErr = findInheritedProgress(view, partition.Start())
 		repair.required, err = scanRowRequirements(view, partition, pause)
-		err = cmp.Or(err, releaseErr)
+		err = cmp.Or(err, releaseErr, progressErr)
 	}
 	return repair, err
 }
@@ -53,6 +55,9 @@ func (e *Evaluator) ApplyRepair(transaction kv.Transaction, scope Scope, repair 
 		bucket.lacksState = true
 		bucket.hasLostAllRows = bucket.hasLostAllRows || (repair.counted == usage{} && !repair.hasReleases)
 		bucket.storeRowRequirements(repair.required)
+		if scope.SupportsProtocol(restoreStateProtocolVersion) {
+			bucket.finishedRestore = repair.progress
+		}
 	}
 	bucket.lastMerge.encodedRanges = nil // They can lack some of the keys.
 	bucket.setScope(scope)

@@ -19,10 +19,13 @@ func (f *splitFixture) copyCell(cellIndex int) *fixture { return f.cells[cellInd
 func (f *splitFixture) recoverCell(cellIndex int, earlier *fixture) {
 	recovered := f.cells[cellIndex]
 	recovered.store, recovered.evaluator = earlier.store, Evaluator{}
-	for _, owned := range f.spans {
+	for i, owned := range f.spans {
 		if owned.cell == recovered {
 			owned.historyID++
 			continue
+		}
+		if i+1 < len(f.spans) && f.spans[i+1].cell == recovered {
+			require.NoError(f.t, InheritRestoreProgress(recovered.store, f.spans[i+1].Start()))
 		}
 		for _, bounds := range SpanRanges(owned.Span) {
 			recovered.store.DeleteRange(bounds)

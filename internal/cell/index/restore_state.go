@@ -141,7 +141,7 @@ func (b *bucketReader) describeRestore(state *peerpb.BucketState) error {
 type restoreProgress struct {
 	stateRevision sequence
 	finishedID    RestoreID
-	// canLackSteps means that a recovery has returned the partition to a state of which it has the record.
+	// canLackSteps means that a recovery has returned the partition to a state whose record it has or has inherited.
 	canLackSteps bool
 }
 
@@ -154,6 +154,7 @@ func (p restoreProgress) lacksFinishedRestore(finished restoreReference, applied
 // adoptRestore follows the adoption of the other parts of state. wallTime is that of the entry.
 func (b *bucketWriter) adoptRestore(state *peerpb.BucketState, previous restoreProgress, wallTime time.Time) error {
 	finished, isUpgraded := newRestoreReference(state.FinishedRestore), b.protocolVersion >= restoreStateProtocolVersion
+	previous = b.includeInheritedProgress(previous)
 	if isUpgraded {
 		b.reservedRestore, b.finishedRestore = newRestoreReference(state.ReservedRestore), finished
 	}

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // splitRestore takes the part of the directing node and of the leaders.
@@ -268,21 +268,47 @@ func TestPartitionThatHasAdoptedAFinishedRestoreDoesNotReopenIt(t *testing.T) {
 	require.Nil(t, f.findUnfinishedRestore())
 }
 
-func TestKnownIssuePartitionFromBeforeItsSplitReopensNoRestore(t *testing.T) {
-	f := newSplitFixture(t)
-	f.identifierStep = 1000
-	f.putObject("z", "old-z")
-	earlier := f.copyBucket()
-	f.putObject("z", "new-z")
-	beforeSplit := f.copyCell(0)
-	f.splitAt("m")
-	f.moveSpan(f.spans[0], f.cells[1])
-	f.moveSpan(f.spans[1], f.cells[0])
-	f.newSplitRestore(earlier).runAllPhases()
-	f.recoverCell(0, beforeSplit)
-	f.maintainPartitions()
-	require.Equal(t, "new-z", string(f.getObject("z", "").Location))
-	knownissue.ExpectFailure(t, "forgotten-split-hides-restore", f.findUnfinishedRestore() == nil)
+func TestPartitionFromBeforeItsSplitReopensOnlyARestoreThatItLacks(t *testing.T) {
+	for _, steps := range []string{"copy split restore", "copy restore split", "restore copy split", "copy split"} {
+		for _, isLowerDeleted := range []bool{true, false} {
+			f := newSplitFixture(t)
+			f.identifierStep = 1000
+			f.putObject("z", "old-z")
+			earlier := f.copyBucket()
+			f.putObject("z", "new-z")
+			var survivor *fixture
+			for _, step := range strings.Fields(steps) {
+				switch step {
+				case "copy":
+					survivor = f.copyCell(0)
+				case "split":
+					f.splitAt("m")
+					f.moveSpan(f.spans[0], f.cells[1])
+					f.moveSpan(f.spans[1], f.cells[0])
+				case "restore":
+					f.newSplitRestore(earlier).runAllPhases()
+				}
+			}
+			if isLowerDeleted {
+				f.recoverCell(0, survivor)
+			} else { // The dispute of the lower keys ends after the repair.
+				f.cells[0].store, f.cells[0].evaluator = survivor.store, Evaluator{}
+				f.spans[1].historyID++
+				f.repairPartitions()
+				f.cells[0].evaluator.Flush(f.cells[0].store)
+				f.recoverCell(0, f.cells[0])
+			}
+			f.maintainPartitions()
+			lacksRestore := strings.Index(steps, "restore") > strings.Index(steps, "copy")
+			require.Equal(t, lacksRestore, f.findUnfinishedRestore() != nil, steps)
+			if lacksRestore {
+				require.Equal(t, "new-z", string(f.getObject("z", "").Location))
+				f.newSplitRestore(earlier).runAllPhases()
+				require.Equal(t, "old-z", string(f.getObject("z", "").Location))
+				require.Nil(t, f.findUnfinishedRestore())
+			}
+		}
+	}
 }
 
 func TestUnpublishedPhaseOfARestoreHidesNoSettings(t *testing.T) {
