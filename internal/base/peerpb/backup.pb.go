@@ -520,7 +520,9 @@ type RestorePoint struct {
 	LastIndex   uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Incarnation uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The Raft term of the leader that has uploaded that entry, or 0. The entry is of that term or an earlier one.
-	WriterTerm    uint64 `protobuf:"varint,7,opt,name=writer_term,json=writerTerm,proto3" json:"writer_term,omitempty"`
+	WriterTerm uint64 `protobuf:"varint,7,opt,name=writer_term,json=writerTerm,proto3" json:"writer_term,omitempty"`
+	// They are added to that state, or to a new cell if snapshot is empty.
+	EarlierCopies []*EarlierCopy `protobuf:"bytes,8,rep,name=earlier_copies,json=earlierCopies,proto3" json:"earlier_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +606,180 @@ func (x *RestorePoint) GetWriterTerm() uint64 {
 	return 0
 }
 
+func (x *RestorePoint) GetEarlierCopies() []*EarlierCopy {
+	if x != nil {
+		return x.EarlierCopies
+	}
+	return nil
+}
+
+// EarlierCopy is a span in the state of a former owner.
+type EarlierCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Point *RestorePoint          `protobuf:"bytes,1,opt,name=point,proto3" json:"point,omitempty"`
+	Span  *v1.Span               `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	Epoch uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The Unix time of the state in nanoseconds.
+	Time          int64 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierCopy) Reset() {
+	*x = EarlierCopy{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierCopy) ProtoMessage() {}
+
+func (x *EarlierCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierCopy.ProtoReflect.Descriptor instead.
+func (*EarlierCopy) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EarlierCopy) GetPoint() *RestorePoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+func (x *EarlierCopy) GetSpan() *v1.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *EarlierCopy) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EarlierCopy) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+type FindEarlierCopiesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The search goes back from here.
+	End           *RestorePoint `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	Spans         []*v1.Span    `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindEarlierCopiesRequest) Reset() {
+	*x = FindEarlierCopiesRequest{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindEarlierCopiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindEarlierCopiesRequest) ProtoMessage() {}
+
+func (x *FindEarlierCopiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindEarlierCopiesRequest.ProtoReflect.Descriptor instead.
+func (*FindEarlierCopiesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FindEarlierCopiesRequest) GetEnd() *RestorePoint {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *FindEarlierCopiesRequest) GetSpans() []*v1.Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+type EarlierCopies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Copies        []*EarlierCopy         `protobuf:"bytes,1,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierCopies) Reset() {
+	*x = EarlierCopies{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierCopies) ProtoMessage() {}
+
+func (x *EarlierCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierCopies.ProtoReflect.Descriptor instead.
+func (*EarlierCopies) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *EarlierCopies) GetCopies() []*EarlierCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
 type StageRestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded key-value batch that reproduces the ownership keyspaces of the store.
@@ -617,7 +793,7 @@ type StageRestoreResponse struct {
 
 func (x *StageRestoreResponse) Reset() {
 	*x = StageRestoreResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +805,7 @@ func (x *StageRestoreResponse) String() string {
 func (*StageRestoreResponse) ProtoMessage() {}
 
 func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +818,7 @@ func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRestoreResponse.ProtoReflect.Descriptor instead.
 func (*StageRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StageRestoreResponse) GetState() []byte {
@@ -680,7 +856,7 @@ type StagedPartition struct {
 
 func (x *StagedPartition) Reset() {
 	*x = StagedPartition{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +868,7 @@ func (x *StagedPartition) String() string {
 func (*StagedPartition) ProtoMessage() {}
 
 func (x *StagedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +881,7 @@ func (x *StagedPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPartition.ProtoReflect.Descriptor instead.
 func (*StagedPartition) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StagedPartition) GetStartKey() string {
@@ -756,7 +932,7 @@ type RestoreBucketInCellRequest struct {
 
 func (x *RestoreBucketInCellRequest) Reset() {
 	*x = RestoreBucketInCellRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +944,7 @@ func (x *RestoreBucketInCellRequest) String() string {
 func (*RestoreBucketInCellRequest) ProtoMessage() {}
 
 func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +957,7 @@ func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketInCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketInCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestoreBucketInCellRequest) GetRegionId() string {
@@ -894,7 +1070,7 @@ type BackupSnapshot struct {
 
 func (x *BackupSnapshot) Reset() {
 	*x = BackupSnapshot{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1082,7 @@ func (x *BackupSnapshot) String() string {
 func (*BackupSnapshot) ProtoMessage() {}
 
 func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1095,7 @@ func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupSnapshot) GetFiles() []*BackupSnapshot_File {
@@ -952,7 +1128,7 @@ type BackupSegment struct {
 
 func (x *BackupSegment) Reset() {
 	*x = BackupSegment{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1140,7 @@ func (x *BackupSegment) String() string {
 func (*BackupSegment) ProtoMessage() {}
 
 func (x *BackupSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1153,7 @@ func (x *BackupSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSegment.ProtoReflect.Descriptor instead.
 func (*BackupSegment) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BackupSegment) GetFirstIndex() uint64 {
@@ -1026,7 +1202,7 @@ type BackupWriters_Writer struct {
 
 func (x *BackupWriters_Writer) Reset() {
 	*x = BackupWriters_Writer{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1214,7 @@ func (x *BackupWriters_Writer) String() string {
 func (*BackupWriters_Writer) ProtoMessage() {}
 
 func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1285,7 @@ type BackupSnapshot_File struct {
 
 func (x *BackupSnapshot_File) Reset() {
 	*x = BackupSnapshot_File{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1297,7 @@ func (x *BackupSnapshot_File) String() string {
 func (*BackupSnapshot_File) ProtoMessage() {}
 
 func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1310,7 @@ func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot_File.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot_File) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *BackupSnapshot_File) GetName() string {
@@ -1169,7 +1345,7 @@ var File_internal_base_peerpb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\n" +
-	"!internal/base/peerpb/backup.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a*internal/base/peerpb/partition_state.proto\x1a(internal/base/peerpb/release_limit.proto\"\xad\x01\n" +
+	"!internal/base/peerpb/backup.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a*internal/base/peerpb/partition_state.proto\x1a(internal/base/peerpb/release_limit.proto\"\xad\x01\n" +
 	"\x13SetRetentionRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12;\n" +
@@ -1222,7 +1398,7 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\x0frequest_by_name\x18\x01 \x03(\v29.cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntryR\rrequestByName\x1ad\n" +
 	"\x12RequestByNameEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x128\n" +
-	"\x05value\x18\x02 \x01(\v2\".cellindex.v1.RestoreBucketRequestR\x05value:\x028\x01\"\xe1\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\".cellindex.v1.RestoreBucketRequestR\x05value:\x028\x01\"\xa8\x02\n" +
 	"\fRestorePoint\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tR\tbackupUrl\x12\x1b\n" +
@@ -1233,7 +1409,18 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vwriter_term\x18\a \x01(\x04R\n" +
-	"writerTerm\"\xc5\x01\n" +
+	"writerTerm\x12E\n" +
+	"\x0eearlier_copies\x18\b \x03(\v2\x1e.cellindex.peer.v1.EarlierCopyR\rearlierCopies\"\x96\x01\n" +
+	"\vEarlierCopy\x125\n" +
+	"\x05point\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.RestorePointR\x05point\x12&\n" +
+	"\x04span\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\"w\n" +
+	"\x18FindEarlierCopiesRequest\x121\n" +
+	"\x03end\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.RestorePointR\x03end\x12(\n" +
+	"\x05spans\x18\x02 \x03(\v2\x12.cellindex.v1.SpanR\x05spans\"G\n" +
+	"\rEarlierCopies\x126\n" +
+	"\x06copies\x18\x01 \x03(\v2\x1e.cellindex.peer.v1.EarlierCopyR\x06copies\"\xc5\x01\n" +
 	"\x14StageRestoreResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12S\n" +
 	"\x13unfinished_restores\x18\x02 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\x12B\n" +
@@ -1276,13 +1463,14 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"firstIndex\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12*\n" +
 	"\x11part_entry_counts\x18\x03 \x03(\rR\x0fpartEntryCounts\x12)\n" +
-	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xc1\x05\n" +
+	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xa5\x06\n" +
 	"\x11CellBackupService\x12_\n" +
 	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12q\n" +
 	"\x12GrantReleaseLimits\x12,.cellindex.peer.v1.GrantReleaseLimitsRequest\x1a-.cellindex.peer.v1.GrantReleaseLimitsResponse\x12R\n" +
 	"\x0eDescribeMember\x12\x1a.cellindex.peer.v1.CellLog\x1a$.cellindex.peer.v1.MemberDescription\x12\\\n" +
 	"\vShipSegment\x12%.cellindex.peer.v1.ShipSegmentRequest\x1a&.cellindex.peer.v1.ShipSegmentResponse\x12X\n" +
-	"\fStageRestore\x12\x1f.cellindex.peer.v1.RestorePoint\x1a'.cellindex.peer.v1.StageRestoreResponse\x12_\n" +
+	"\fStageRestore\x12\x1f.cellindex.peer.v1.RestorePoint\x1a'.cellindex.peer.v1.StageRestoreResponse\x12b\n" +
+	"\x11FindEarlierCopies\x12+.cellindex.peer.v1.FindEarlierCopiesRequest\x1a .cellindex.peer.v1.EarlierCopies\x12_\n" +
 	"\rRestoreBucket\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a\x1f.cellindex.v1.BucketRestorePlan\x12k\n" +
 	"\x11AllocateRestoreID\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a'.cellindex.v1.AllocateRestoreIDResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
@@ -1298,7 +1486,7 @@ func file_internal_base_peerpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_backup_proto_rawDescData
 }
 
-var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),          // 0: cellindex.peer.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),         // 1: cellindex.peer.v1.SetRetentionResponse
@@ -1309,59 +1497,71 @@ var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*BackupWriters)(nil),                // 6: cellindex.peer.v1.BackupWriters
 	(*PendingRestoreHolds)(nil),          // 7: cellindex.peer.v1.PendingRestoreHolds
 	(*RestorePoint)(nil),                 // 8: cellindex.peer.v1.RestorePoint
-	(*StageRestoreResponse)(nil),         // 9: cellindex.peer.v1.StageRestoreResponse
-	(*StagedPartition)(nil),              // 10: cellindex.peer.v1.StagedPartition
-	(*RestoreBucketInCellRequest)(nil),   // 11: cellindex.peer.v1.RestoreBucketInCellRequest
-	(*BackupSnapshot)(nil),               // 12: cellindex.peer.v1.BackupSnapshot
-	(*BackupSegment)(nil),                // 13: cellindex.peer.v1.BackupSegment
-	(*BackupWriters_Writer)(nil),         // 14: cellindex.peer.v1.BackupWriters.Writer
-	nil,                                  // 15: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
-	nil,                                  // 16: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	nil,                                  // 17: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	(*BackupSnapshot_File)(nil),          // 18: cellindex.peer.v1.BackupSnapshot.File
-	(*v1.RetentionSettings)(nil),         // 19: cellindex.v1.RetentionSettings
-	(*v1.RestoreBucketRequest)(nil),      // 20: cellindex.v1.RestoreBucketRequest
-	(*BucketState)(nil),                  // 21: cellindex.peer.v1.BucketState
-	(*timestamppb.Timestamp)(nil),        // 22: google.protobuf.Timestamp
-	(*v1.BucketRestorePlan)(nil),         // 23: cellindex.v1.BucketRestorePlan
-	(*GrantReleaseLimitsRequest)(nil),    // 24: cellindex.peer.v1.GrantReleaseLimitsRequest
-	(*GrantReleaseLimitsResponse)(nil),   // 25: cellindex.peer.v1.GrantReleaseLimitsResponse
-	(*v1.AllocateRestoreIDResponse)(nil), // 26: cellindex.v1.AllocateRestoreIDResponse
+	(*EarlierCopy)(nil),                  // 9: cellindex.peer.v1.EarlierCopy
+	(*FindEarlierCopiesRequest)(nil),     // 10: cellindex.peer.v1.FindEarlierCopiesRequest
+	(*EarlierCopies)(nil),                // 11: cellindex.peer.v1.EarlierCopies
+	(*StageRestoreResponse)(nil),         // 12: cellindex.peer.v1.StageRestoreResponse
+	(*StagedPartition)(nil),              // 13: cellindex.peer.v1.StagedPartition
+	(*RestoreBucketInCellRequest)(nil),   // 14: cellindex.peer.v1.RestoreBucketInCellRequest
+	(*BackupSnapshot)(nil),               // 15: cellindex.peer.v1.BackupSnapshot
+	(*BackupSegment)(nil),                // 16: cellindex.peer.v1.BackupSegment
+	(*BackupWriters_Writer)(nil),         // 17: cellindex.peer.v1.BackupWriters.Writer
+	nil,                                  // 18: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	nil,                                  // 19: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	nil,                                  // 20: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
+	(*BackupSnapshot_File)(nil),          // 21: cellindex.peer.v1.BackupSnapshot.File
+	(*v1.RetentionSettings)(nil),         // 22: cellindex.v1.RetentionSettings
+	(*v1.Span)(nil),                      // 23: cellindex.v1.Span
+	(*v1.RestoreBucketRequest)(nil),      // 24: cellindex.v1.RestoreBucketRequest
+	(*BucketState)(nil),                  // 25: cellindex.peer.v1.BucketState
+	(*timestamppb.Timestamp)(nil),        // 26: google.protobuf.Timestamp
+	(*v1.BucketRestorePlan)(nil),         // 27: cellindex.v1.BucketRestorePlan
+	(*GrantReleaseLimitsRequest)(nil),    // 28: cellindex.peer.v1.GrantReleaseLimitsRequest
+	(*GrantReleaseLimitsResponse)(nil),   // 29: cellindex.peer.v1.GrantReleaseLimitsResponse
+	(*v1.AllocateRestoreIDResponse)(nil), // 30: cellindex.v1.AllocateRestoreIDResponse
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
-	19, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
-	19, // 1: cellindex.peer.v1.SetRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
+	22, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
+	22, // 1: cellindex.peer.v1.SetRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
 	2,  // 2: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
-	14, // 3: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
-	15, // 4: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
-	17, // 5: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	20, // 6: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	10, // 7: cellindex.peer.v1.StageRestoreResponse.partitions:type_name -> cellindex.peer.v1.StagedPartition
-	21, // 8: cellindex.peer.v1.StagedPartition.state:type_name -> cellindex.peer.v1.BucketState
-	22, // 9: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
-	23, // 10: cellindex.peer.v1.RestoreBucketInCellRequest.final_result:type_name -> cellindex.v1.BucketRestorePlan
-	18, // 11: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	16, // 12: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	20, // 13: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
-	0,  // 14: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	24, // 15: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:input_type -> cellindex.peer.v1.GrantReleaseLimitsRequest
-	2,  // 16: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
-	4,  // 17: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
-	8,  // 18: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	11, // 19: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	11, // 20: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	1,  // 21: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	25, // 22: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:output_type -> cellindex.peer.v1.GrantReleaseLimitsResponse
-	3,  // 23: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
-	5,  // 24: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	9,  // 25: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	23, // 26: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	26, // 27: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 3: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
+	18, // 4: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	20, // 5: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
+	9,  // 6: cellindex.peer.v1.RestorePoint.earlier_copies:type_name -> cellindex.peer.v1.EarlierCopy
+	8,  // 7: cellindex.peer.v1.EarlierCopy.point:type_name -> cellindex.peer.v1.RestorePoint
+	23, // 8: cellindex.peer.v1.EarlierCopy.span:type_name -> cellindex.v1.Span
+	8,  // 9: cellindex.peer.v1.FindEarlierCopiesRequest.end:type_name -> cellindex.peer.v1.RestorePoint
+	23, // 10: cellindex.peer.v1.FindEarlierCopiesRequest.spans:type_name -> cellindex.v1.Span
+	9,  // 11: cellindex.peer.v1.EarlierCopies.copies:type_name -> cellindex.peer.v1.EarlierCopy
+	24, // 12: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	13, // 13: cellindex.peer.v1.StageRestoreResponse.partitions:type_name -> cellindex.peer.v1.StagedPartition
+	25, // 14: cellindex.peer.v1.StagedPartition.state:type_name -> cellindex.peer.v1.BucketState
+	26, // 15: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
+	27, // 16: cellindex.peer.v1.RestoreBucketInCellRequest.final_result:type_name -> cellindex.v1.BucketRestorePlan
+	21, // 17: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
+	19, // 18: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	24, // 19: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
+	0,  // 20: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
+	28, // 21: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:input_type -> cellindex.peer.v1.GrantReleaseLimitsRequest
+	2,  // 22: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
+	4,  // 23: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	8,  // 24: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	10, // 25: cellindex.peer.v1.CellBackupService.FindEarlierCopies:input_type -> cellindex.peer.v1.FindEarlierCopiesRequest
+	14, // 26: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	14, // 27: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	1,  // 28: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	29, // 29: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:output_type -> cellindex.peer.v1.GrantReleaseLimitsResponse
+	3,  // 30: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
+	5,  // 31: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	12, // 32: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	11, // 33: cellindex.peer.v1.CellBackupService.FindEarlierCopies:output_type -> cellindex.peer.v1.EarlierCopies
+	27, // 34: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	30, // 35: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	28, // [28:36] is the sub-list for method output_type
+	20, // [20:28] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_backup_proto_init() }
@@ -1377,7 +1577,7 @@ func file_internal_base_peerpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_backup_proto_rawDesc), len(file_internal_base_peerpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	CellBackupService_DescribeMember_FullMethodName     = "/cellindex.peer.v1.CellBackupService/DescribeMember"
 	CellBackupService_ShipSegment_FullMethodName        = "/cellindex.peer.v1.CellBackupService/ShipSegment"
 	CellBackupService_StageRestore_FullMethodName       = "/cellindex.peer.v1.CellBackupService/StageRestore"
+	CellBackupService_FindEarlierCopies_FullMethodName  = "/cellindex.peer.v1.CellBackupService/FindEarlierCopies"
 	CellBackupService_RestoreBucket_FullMethodName      = "/cellindex.peer.v1.CellBackupService/RestoreBucket"
 	CellBackupService_AllocateRestoreID_FullMethodName  = "/cellindex.peer.v1.CellBackupService/AllocateRestoreID"
 )
@@ -44,6 +45,8 @@ type CellBackupServiceClient interface {
 	ShipSegment(ctx context.Context, in *ShipSegmentRequest, opts ...grpc.CallOption) (*ShipSegmentResponse, error)
 	// StageRestore builds a store from a backup, for a BootstrapReplica within the next hour.
 	StageRestore(ctx context.Context, in *RestorePoint, opts ...grpc.CallOption) (*StageRestoreResponse, error)
+	// FindEarlierCopies returns the last state of a cell's backup that owns each part of some spans.
+	FindEarlierCopies(ctx context.Context, in *FindEarlierCopiesRequest, opts ...grpc.CallOption) (*EarlierCopies, error)
 	// RestoreBucket is accepted only by the leader. It fails with the reason WRONG_CELL if
 	// the cell does not own the bucket, or stops accepting its writes.
 	RestoreBucket(ctx context.Context, in *RestoreBucketInCellRequest, opts ...grpc.CallOption) (*v1.BucketRestorePlan, error)
@@ -109,6 +112,16 @@ func (c *cellBackupServiceClient) StageRestore(ctx context.Context, in *RestoreP
 	return out, nil
 }
 
+func (c *cellBackupServiceClient) FindEarlierCopies(ctx context.Context, in *FindEarlierCopiesRequest, opts ...grpc.CallOption) (*EarlierCopies, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EarlierCopies)
+	err := c.cc.Invoke(ctx, CellBackupService_FindEarlierCopies_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *cellBackupServiceClient) RestoreBucket(ctx context.Context, in *RestoreBucketInCellRequest, opts ...grpc.CallOption) (*v1.BucketRestorePlan, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.BucketRestorePlan)
@@ -144,6 +157,8 @@ type CellBackupServiceServer interface {
 	ShipSegment(context.Context, *ShipSegmentRequest) (*ShipSegmentResponse, error)
 	// StageRestore builds a store from a backup, for a BootstrapReplica within the next hour.
 	StageRestore(context.Context, *RestorePoint) (*StageRestoreResponse, error)
+	// FindEarlierCopies returns the last state of a cell's backup that owns each part of some spans.
+	FindEarlierCopies(context.Context, *FindEarlierCopiesRequest) (*EarlierCopies, error)
 	// RestoreBucket is accepted only by the leader. It fails with the reason WRONG_CELL if
 	// the cell does not own the bucket, or stops accepting its writes.
 	RestoreBucket(context.Context, *RestoreBucketInCellRequest) (*v1.BucketRestorePlan, error)
@@ -173,6 +188,9 @@ func (UnimplementedCellBackupServiceServer) ShipSegment(context.Context, *ShipSe
 }
 func (UnimplementedCellBackupServiceServer) StageRestore(context.Context, *RestorePoint) (*StageRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method StageRestore not implemented")
+}
+func (UnimplementedCellBackupServiceServer) FindEarlierCopies(context.Context, *FindEarlierCopiesRequest) (*EarlierCopies, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindEarlierCopies not implemented")
 }
 func (UnimplementedCellBackupServiceServer) RestoreBucket(context.Context, *RestoreBucketInCellRequest) (*v1.BucketRestorePlan, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestoreBucket not implemented")
@@ -291,6 +309,24 @@ func _CellBackupService_StageRestore_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CellBackupService_FindEarlierCopies_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindEarlierCopiesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellBackupServiceServer).FindEarlierCopies(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CellBackupService_FindEarlierCopies_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellBackupServiceServer).FindEarlierCopies(ctx, req.(*FindEarlierCopiesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _CellBackupService_RestoreBucket_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RestoreBucketInCellRequest)
 	if err := dec(in); err != nil {
@@ -353,6 +389,10 @@ var CellBackupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StageRestore",
 			Handler:    _CellBackupService_StageRestore_Handler,
+		},
+		{
+			MethodName: "FindEarlierCopies",
+			Handler:    _CellBackupService_FindEarlierCopies_Handler,
 		},
 		{
 			MethodName: "RestoreBucket",

@@ -26,6 +26,8 @@ type End struct {
 	Time time.Time
 
 	cell routing.CellID
+	// pointWithCopies is nil without AddEarlierCopy.
+	pointWithCopies *peerpb.RestorePoint
 	// mark merges those of marks that the last incarnation has written.
 	mark  Mark
 	marks []Mark

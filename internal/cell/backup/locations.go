@@ -131,6 +131,10 @@ func findOldCopy(cells []RestoredCell) error {
 		}
 	}
 	for _, holder := range cells {
+		if copyTime := findEarliestCopyTime(holder.End); copyTime < releasedTime {
+			return fmt.Errorf("a span returns to its state of %s, and garbage has been released until %s",
+				FormatTime(copyTime.ToTime()), FormatTime(releasedTime.ToTime()))
+		}
 		if holder.Point == nil || NewWallTime(holder.Time) >= releasedTime {
 			continue
 		}

@@ -48,7 +48,7 @@ func (r *Region) checkNotRetiredSince(
 // cell is lost. Idle cells end at different times, so without a loss it includes what their marks have released.
 func FindCopyTime(ends []End) *timestamppb.Timestamp {
 	hasLoss := slices.ContainsFunc(ends, func(end End) bool { return end.Loss != nil })
-	earliestEnd, releasedTime := EndOfTime, WallTime(0)
+	earliestEnd, releasedTime := findEarliestCopyTime(ends...), WallTime(0)
 	for _, end := range ends {
 		if end.Point != nil {
 			earliestEnd = min(earliestEnd, NewWallTime(end.Time))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -35,6 +36,10 @@ func NewStager(reader Reader) (*Stager, error) {
 // GetStagedPath returns the directory in which StageRestore leaves the closed store of point.
 func (s *Stager) GetStagedPath(point *peerpb.RestorePoint) string {
 	name := fmt.Sprintf("%x-%d-%v", point.RegionId, point.CellId, Position{point.Incarnation, point.LastIndex})
+	if len(point.EarlierCopies) > 0 {
+		encoded, _ := point.MarshalVT() // It fails for no message of this type.
+		name += fmt.Sprintf("-%016x", xxhash.Sum64(encoded))
+	}
 	return s.FS.PathJoin(s.Directory, name)
 }
 
@@ -94,29 +99,58 @@ func (s *Stager) stageStore(ctx context.Context, point *peerpb.RestorePoint, pat
 		return err
 	}
 	defer region.Close()
-	snapshot, err := parseSnapshotName(point.Snapshot)
-	if err != nil {
-		return fmt.Errorf("snapshot name %q: %w", point.Snapshot, err)
-	}
-	isLast := func(segment SegmentName) bool { return segment.Index >= point.LastIndex }
-	source, err := region.OpenCell(routing.CellID(point.CellId)).followLogUntil(ctx, snapshot, isLast)
-	if err != nil {
-		return err
-	}
-	source.LastIndex = point.LastIndex
-
 	parent := s.newTemporaryPath()
 	defer s.removeDirectory(parent)
 	storePath := fs.PathJoin(parent, "store")
-	store, err := s.buildStore(ctx, source, storePath)
+	store, err := s.buildBaseStore(ctx, region, point, storePath)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(store.Flush(), store.Close()); err != nil {
+	for i := 0; err == nil && i < len(point.EarlierCopies); i++ {
+		err = s.addEarlierCopy(ctx, region, store, point.EarlierCopies[i])
+	}
+	if err := errors.Join(err, store.Flush(), store.Close()); err != nil {
 		return err
 	}
 	time.AfterFunc(stagedStoreLifetime, func() { s.removeDirectory(path) })
 	return fs.Rename(storePath, path)
+}
+
+// findChainTo returns the chain that ends at point.
+func (r *Region) findChainTo(ctx context.Context, point *peerpb.RestorePoint) (Chain, error) {
+	snapshot, err := parseSnapshotName(point.GetSnapshot())
+	if err != nil {
+		return Chain{}, fmt.Errorf("snapshot name %q: %w", point.GetSnapshot(), err)
+	}
+	isLast := func(segment SegmentName) bool { return segment.Index >= point.LastIndex }
+	found, err := r.OpenCell(routing.CellID(point.CellId)).followLogUntil(ctx, snapshot, isLast)
+	found.LastIndex = point.LastIndex
+	return found, err
+}
+
+// buildBaseStore returns a new store at path with the state of point, without its earlier copies.
+func (r Reader) buildBaseStore(
+	ctx context.Context, region *Region, point *peerpb.RestorePoint, path string,
+) (*storage.Store, error) {
+	if point.Snapshot != "" || len(point.EarlierCopies) == 0 {
+		source, err := region.findChainTo(ctx, point)
+		if err != nil {
+			return nil, err
+		}
+		return r.buildStore(ctx, source, path)
+	}
+	effects, err := cell.InitialEffects(routing.CellID(point.CellId), 0)
+	if err := errors.Join(err, r.FS.MkdirAll(r.FS.PathDir(path), 0o750)); err != nil {
+		return nil, err
+	}
+	store, err := r.Engine.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := store.Apply(1, 1, effects); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
 }
 
 // removeDirectory renames path first, so that no replica adopts a partly deleted store. The

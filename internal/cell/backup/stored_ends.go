@@ -4,7 +4,7 @@ import "github.com/vokara/cellindex/internal/base/peerpb"
 
 // Encode returns the fields from which ParseEnd reproduces e.
 func (e End) Encode() *peerpb.InitialRestore_Cell {
-	stored := &peerpb.InitialRestore_Cell{Point: e.Point}
+	stored := &peerpb.InitialRestore_Cell{Point: e.GetStagedPoint()}
 	if e.Point != nil {
 		stored.EndTimeNanoseconds = int64(NewWallTime(e.Time))
 	}
@@ -20,7 +20,12 @@ func (e End) Encode() *peerpb.InitialRestore_Cell {
 // ParseEnd returns the end that an interrupted restore has stored, with the evidence of latest, the current
 // end of that cell: its mark, and any larger loss after the same point.
 func ParseEnd(stored *peerpb.InitialRestore_Cell, latest End) End {
-	end := End{Point: stored.Point, mark: latest.mark, marks: latest.marks}
+	end := End{Point: stored.Point.CloneVT(), cell: latest.cell, mark: latest.mark, marks: latest.marks}
+	if len(stored.Point.GetEarlierCopies()) > 0 {
+		if end.pointWithCopies, end.Point.EarlierCopies = stored.Point, nil; end.Point.Snapshot == "" {
+			end.Point = nil
+		}
+	}
 	if loss := stored.Loss; loss != nil {
 		end.Loss = &Loss{loss.Name, loss.Description, loss.IsLastSegment}
 	}

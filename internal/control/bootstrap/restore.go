@@ -157,6 +157,9 @@ func (r *regionRestore) placeCells() error {
 	// The region ID covers the points, so a repeated call cannot give one cell replicas of two states.
 	for _, restored := range r.cells {
 		request.BackupUrl += fmt.Sprintln(restored.Point.GetSnapshot(), restored.Point.GetLastIndex())
+		for _, earlier := range restored.GetStagedPoint().GetEarlierCopies() {
+			request.BackupUrl += fmt.Sprintln(earlier.Point.Snapshot, earlier.Point.LastIndex)
+		}
 	}
 	placed, err := newRoutingMap(request, listReports(r.nodes))
 	if err != nil {
@@ -181,18 +184,28 @@ func (r *regionRestore) placeCells() error {
 	return nil
 }
 
-func (r *regionRestore) recoverOwnership() ([]ownership.Recovery, error) {
-	var states []ownership.ReplicaState
-	var lostCells []routing.CellID
+// parseStates returns an element for each of r.cells.
+func (r *regionRestore) parseStates() (states []ownership.ReplicaState, _ error) {
 	for _, restored := range r.cells {
-		if restored.isLost() || restored.lacksSpan {
-			lostCells = append(lostCells, restored.ID)
-		}
 		state, err := cell.ParseReplicaState(restored.state, ownership.Incarnation(restored.Point.GetIncarnation()))
 		if err != nil {
 			return nil, err
 		}
 		states = append(states, state)
+	}
+	return states, nil
+}
+
+func (r *regionRestore) recoverOwnership() ([]ownership.Recovery, error) {
+	states, err := r.parseStates()
+	if err != nil {
+		return nil, err
+	}
+	var lostCells []routing.CellID
+	for _, restored := range r.cells {
+		if restored.isLost() || restored.lacksSpan {
+			lostCells = append(lostCells, restored.ID)
+		}
 	}
 	return ownership.RecoverAll(states, slices.Collect(r.sourceMap.Routes()), lostCells...)
 }
@@ -231,7 +244,7 @@ func (r *regionRestore) newPlan(record *peerpb.InitialRestore) (*regionPlan, err
 	for _, restored := range r.cells {
 		for _, order := range plan.replicasByNode[restored.Nodes[0]] {
 			if order.Cell.CellId == uint32(restored.ID) {
-				order.StagedStore = restored.Point
+				order.StagedStore = restored.GetStagedPoint()
 			}
 		}
 	}

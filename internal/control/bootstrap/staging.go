@@ -34,6 +34,9 @@ func (r *regionRestore) stageLatestEnds(ctx context.Context) (*peerpb.InitialRes
 		case err != nil:
 			return nil, err
 		case !needsStaging:
+			if err := r.addEarlierCopies(ctx); err != nil {
+				return nil, err
+			}
 			return r.encodeRecord()
 		}
 	}
@@ -78,10 +81,11 @@ func (r *regionRestore) stageCells(ctx context.Context) error {
 func stageStores(ctx context.Context, node initialNode, cells []restoredCell) error {
 	for i := range cells {
 		restored := &cells[i]
-		if restored.Point == nil || !slices.Contains(restored.Nodes, node.report.Name) {
+		point := restored.GetStagedPoint()
+		if point == nil || !slices.Contains(restored.Nodes, node.report.Name) {
 			continue
 		}
-		staged, err := peerpb.NewCellBackupServiceClient(node.connection).StageRestore(ctx, restored.Point)
+		staged, err := peerpb.NewCellBackupServiceClient(node.connection).StageRestore(ctx, point)
 		if err != nil {
 			err = fmt.Errorf("restore %v on %s: %s", restored.ID, node.report.Name, status.Convert(err).Message())
 			return stagingError{err, i}

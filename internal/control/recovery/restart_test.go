@@ -126,6 +126,18 @@ func TestPlanIsRefusedWithoutAReadableCopy(t *testing.T) {
 	require.ErrorContains(t, err, "cell-007 has no readable replica on any reachable node")
 }
 
+// A recovery prefers the outdated replica, and then advises a restore.
+func TestRestoreIsAllowedBesideACorruptReplicaAndAnOlderOne(t *testing.T) {
+	s := newTestInventory()
+	s.addCopy(1, 2, 90, corrupt)
+	s.addCopy(2, 2, 10, outdated)
+	end := &peerpb.RestorePoint{Incarnation: s.copies[0].Manifest.Cell.Incarnation, LastIndex: 20, WriterTerm: 2}
+	require.NoError(t, s.checkNoLaterReplica(end))
+	require.ErrorContains(t, s.checkNoLaterReplica(&peerpb.RestorePoint{}), "has a readable replica on node-1")
+	end.LastIndex = 10
+	require.ErrorContains(t, s.checkNoLaterReplica(end), "has a readable replica on node-2")
+}
+
 func TestRecreationIsRefusedWhileAReplicaMayBeReadable(t *testing.T) {
 	s := newTestInventory()
 	s.addCopy(1, 2, 90, outdated)

@@ -164,9 +164,11 @@ func (e EmptySource) checkConfirmation(summary *cellindexv1.CellRecoveryPlan) er
 }
 
 // checkNoLaterReplica refuses while a replica that reaches end is readable, or may be once it has started.
+// An intact backup may replace a corrupt replica, which a recovery uses only as its last choice.
 func (s cellInventory) checkNoLaterReplica(end *peerpb.RestorePoint) error {
 	for _, c := range s.copies {
-		if c.LastIndex > 0 && (c.reachesEnd(end) || s.hasIntactMajority()) {
+		isReplaceable := c.Manifest.Suspicion.GetCorrupt() && end.LastIndex > 0
+		if c.LastIndex > 0 && ((c.reachesEnd(end) && !isReplaceable) || s.hasIntactMajority()) {
 			return newRefusal("%s has a readable replica on %s, which 'cellindex cell recover' can keep",
 				s.cell, c.node.Name)
 		}

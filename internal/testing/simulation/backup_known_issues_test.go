@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
@@ -20,19 +19,6 @@ func TestKnownIssuePauseOfSomeCellsLosesAgainstAnEarlierResume(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		settings, _ := p.fetchCellSettings(p.WaitForVoters(p.source))
 		knownissue.ExpectFailure(t, "partial-pause-lost", !settings.GarbagePaused)
-	})
-}
-
-func TestKnownIssueRegionRestoreOmitsTheEarlierCopyOfAnUnmappedCell(t *testing.T) {
-	Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
-		p := startRestoreProbe(region, restoreWindow)
-		require.NoError(t, p.initializeWithNamedLosses(p.loseUnmappedDestination(false, "snapshots")))
-		region.WaitUntilHealthy()
-		p.reconnect()
-		_, err := p.writer.client.GetBucket(t.Context(),
-			&cellindexv1.GetBucketRequest{Account: bulkName, Bucket: bulkName})
-		isLost := cellindexv1.AsError(err).GetReason() == cellindexv1.Error_NO_SUCH_BUCKET
-		knownissue.ExpectFailure(t, "unmapped-cell-lost", isLost)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/filedamage"
 )
 
 var singleCellWithSpareNodes = Config{CellCount: 1, NodeCount: 6}
@@ -91,6 +92,10 @@ func TestRegionRestoreAcceptsTheLossOfTheOnlyCopyInAnUnmappedCell(t *testing.T) 
 	Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
 		p := startRestoreProbe(region, restoreWindow)
 		request := p.loseUnmappedDestination(false, "snapshots")
+		snapshots := p.listBlobs(p.source.String(), "snapshots", "*")
+		for _, earlier := range snapshots[:len(snapshots)-1] { // They have a copy.
+			require.NoError(t, filedamage.FlipBit(earlier))
+		}
 		require.NoError(t, p.initializeWithNamedLosses(request))
 		require.Contains(t, request.AcceptedLosses, "cell-002:0")
 	})

@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func TestRegionRestoreTakesTheSpanOfAnUnmappedCellFromItsFormerOwner(t *testing.T) {
+	t.Parallel()
+	Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		request := p.loseUnmappedDestination(false, "snapshots")
+		require.ErrorContains(t, p.initializeWithNamedLosses(request), freedFlag)
+		request.AcceptFreedLocations = true
+		require.NoError(t, p.initializeFromBackup(request))
+		region.WaitUntilHealthy()
+		p.reconnect()
+		p.requireETag("replaced")
+	})
+}
+
+func TestRegionRestoreTakesAMovedBucketFromItsFormerOwner(t *testing.T) {
+	for _, lostDirectory := range []string{"snapshots", "segments"} {
+		t.Run(lostDirectory, func(t *testing.T) {
+			t.Parallel()
+			Run(t, separateCells, func(t *testing.T, region *Region) {
+				p := startRestoreProbe(region, time.Hour)
+				p.putETag("before the move")
+				const largeObjectCount = 200 // Their rows fill several batches.
+				p.putLargeObjects(largeObjectCount)
+				p.startMove()
+				p.waitForOperations()
+				p.putETag("after the move")
+				p.waitForBackup()
+				p.wipeRegion()
+				require.NoError(t, os.RemoveAll(p.listBlobs(p.destination.String(), lostDirectory)[0]))
+				p.pool = p.newPool(p.newEndpoint("operator"))
+
+				request := p.newRestoreRegionRequest(p.store)
+				require.NoError(t, p.initializeWithNamedLosses(request))
+				require.Len(t, request.AcceptedLosses, 1)
+				region.WaitUntilHealthy()
+				p.reconnect()
+				p.requireETag("before the move")
+				p.reconnect()
+				usage, err := p.writer.client.GetBucketUsage(t.Context(),
+					&cellindexv1.GetBucketUsageRequest{Account: bulkName, Bucket: bulkName})
+				require.NoError(t, err)
+				require.EqualValues(t, largeObjectCount+1, usage.ObjectCount)
+				p.putETag("after the restore")
+				p.source, p.destination = p.destination, p.source
+				p.startMove()
+				p.waitForOperations()
+				p.requireETag("after the restore")
+			})
+		})
+	}
+}
+
+func (p restoreProbe) putLargeObjects(count int) {
+	for i := range count {
+		name := fmt.Sprintf("%01000d", i)
+		_, err := p.writer.client.PutObject(p.t.Context(), &cellindexv1.PutObjectRequest{
+			Account: bulkName, Bucket: bulkName, Key: name, Etag: "etag", Location: []byte(name),
+		})
+		require.NoError(p.t, err)
+	}
+}
