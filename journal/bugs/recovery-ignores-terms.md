@@ -8,6 +8,9 @@
 | `--discard-uncommitted` dropped an acknowledged write that the backup had | The truncation used only the replica's commit index | It keeps the entries that the backup shows to be committed |
 | Without the control cell, `--accept-unverified-locations` accepted a state whose garbage the backup's marks showed as released | Only a restore read the marks | A recovery reads them too, if nothing proves its state safe, and then needs `--accept-freed-locations` |
 
+An independent tester of the operator's tools added a lead. With a corrupt replica and an outdated one, `cell recover` chose the outdated one and advised `cell restore`, which refused because
+of the corrupt one. A corrupt replica no longer prevents a restore: `TestRestoreIsAllowedBesideACorruptReplicaAndAnOlderOne`. That was not reproduced on a region.
+
 The backup does not store the term of each entry. The writer's term is an upper bound, so a replica can count as older although it has the same entries, if a new leader has
 uploaded only a part of a backlog. Both commands then work. Storing the terms would have changed the format of segments.
 

@@ -625,6 +625,8 @@ type SettingRevisions struct {
 	// These apply only while this is the revision of RetentionSettings.
 	DescribedRevision  uint64 `protobuf:"varint,6,opt,name=described_revision,json=describedRevision,proto3" json:"described_revision,omitempty"`
 	UnrecordedRevision uint64 `protobuf:"varint,7,opt,name=unrecorded_revision,json=unrecordedRevision,proto3" json:"unrecorded_revision,omitempty"`
+	// The last pauses and resumes that garbage_paused has seen. They apply only if they end with it.
+	SeenPauseRevisions []uint64 `protobuf:"varint,8,rep,packed,name=seen_pause_revisions,json=seenPauseRevisions,proto3" json:"seen_pause_revisions,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -706,6 +708,13 @@ func (x *SettingRevisions) GetUnrecordedRevision() uint64 {
 		return x.UnrecordedRevision
 	}
 	return 0
+}
+
+func (x *SettingRevisions) GetSeenPauseRevisions() []uint64 {
+	if x != nil {
+		return x.SeenPauseRevisions
+	}
+	return nil
 }
 
 // SourceBackup is a backup from which a region was restored.
@@ -1708,7 +1717,7 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x0eReplacedBackup\x12;\n" +
 	"\venable_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"enableTime\x12#\n" +
-	"\runretired_url\x18\x02 \x01(\tR\funretiredUrl\"\xba\x02\n" +
+	"\runretired_url\x18\x02 \x01(\tR\funretiredUrl\"\xec\x02\n" +
 	"\x10SettingRevisions\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\x04R\tbackupUrl\x12%\n" +
@@ -1717,7 +1726,8 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x0egarbage_paused\x18\x04 \x01(\x04R\rgarbagePaused\x12'\n" +
 	"\x0fupload_interval\x18\x05 \x01(\x04R\x0euploadInterval\x12-\n" +
 	"\x12described_revision\x18\x06 \x01(\x04R\x11describedRevision\x12/\n" +
-	"\x13unrecorded_revision\x18\a \x01(\x04R\x12unrecordedRevision\"v\n" +
+	"\x13unrecorded_revision\x18\a \x01(\x04R\x12unrecordedRevision\x120\n" +
+	"\x14seen_pause_revisions\x18\b \x03(\x04R\x12seenPauseRevisions\"v\n" +
 	"\fSourceBackup\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x127\n" +

@@ -230,6 +230,11 @@ func (m *SettingRevisions) CloneVT() *SettingRevisions {
 	r.UploadInterval = m.UploadInterval
 	r.DescribedRevision = m.DescribedRevision
 	r.UnrecordedRevision = m.UnrecordedRevision
+	if rhs := m.SeenPauseRevisions; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SeenPauseRevisions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -856,6 +861,15 @@ func (this *SettingRevisions) EqualVT(that *SettingRevisions) bool {
 	}
 	if this.UnrecordedRevision != that.UnrecordedRevision {
 		return false
+	}
+	if len(this.SeenPauseRevisions) != len(that.SeenPauseRevisions) {
+		return false
+	}
+	for i, vx := range this.SeenPauseRevisions {
+		vy := that.SeenPauseRevisions[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1904,6 +1918,26 @@ func (m *SettingRevisions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SeenPauseRevisions) > 0 {
+		var pksize2 int
+		for _, num := range m.SeenPauseRevisions {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.SeenPauseRevisions {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.UnrecordedRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnrecordedRevision))
@@ -3135,6 +3169,13 @@ func (m *SettingRevisions) SizeVT() (n int) {
 	}
 	if m.UnrecordedRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnrecordedRevision))
+	}
+	if len(m.SeenPauseRevisions) > 0 {
+		l = 0
+		for _, e := range m.SeenPauseRevisions {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5165,6 +5206,82 @@ func (m *SettingRevisions) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 8:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SeenPauseRevisions = append(m.SeenPauseRevisions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SeenPauseRevisions) == 0 {
+					m.SeenPauseRevisions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SeenPauseRevisions = append(m.SeenPauseRevisions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenPauseRevisions", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -261,6 +261,23 @@ func (p restoreProbe) requirePausedCellsWithBackup() {
 	}
 }
 
+func TestPauseOfSomeCellsOutlastsAMissedPauseAndItsResume(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := newRestoreProbe(newBackupRun(region))
+		isolated, heal := p.resumeBehindPartition(true)
+		require.NoError(t, p.updateRetentionOn(isolated, newPauseRequest(true)))
+		heal()
+		p.requirePausedCellsWithBackup()
+
+		require.NoError(t, p.updateRetention(newPauseRequest(false)))
+		time.Sleep(15 * time.Second)
+		for _, p.source = range []routing.CellID{1, 2} {
+			settings, _ := p.fetchCellSettings(p.WaitForVoters(p.source))
+			require.False(t, settings.GarbagePaused)
+		}
+	})
+}
+
 func TestResumeKeepsAPauseThatItHasNotSeen(t *testing.T) {
 	Run(t, separateCells, func(t *testing.T, region *Region) {
 		p := newRestoreProbe(newBackupRun(region))

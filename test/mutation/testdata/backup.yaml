@@ -52,10 +52,9 @@ PauseSpreadsAChangeWithoutAQuorum:
 
 ResumeUndoesAnUnseenPause:
   package: internal/cell
-  original: withPause(settings, false, GetPauseRevision(settings)+1)
-  replacement: withPause(settings, false, max(GetPauseRevision(settings)+1, settings.Revision))
-  test_package: internal/cell/backup
-  tests: TestPauseAndAChangeThatHaveMissedEachOtherBothApply
+  original: '!slices.Contains(later.seen, earlier.revision):'
+  replacement: 'false:'
+  tests: TestGarbageIsPausedUntilAResumeHasSeenEveryPause
 
 RevisionPrecedesThatOfItsResume:
   package: internal/cell/backup
