@@ -94,3 +94,16 @@ see the same, and the backup must continue in history 1.
 | Require `backup enable --confirm` after each restart of a cell | An unattended restart would leave the region without a backup |
 
 Once the original runs again, the histories differ, and the [fork is recorded](../docs/operating/backup.md#copies-of-a-region).
+
+## unverified-restore-freed
+
+In history 1 a region is destroyed at a time t. In history 2 it runs on, overwrites an object and frees the old location, and is then destroyed, while its store returns to its content
+at t. The new nodes and the store are the same in both. History 1 must be restorable, and the same restore in history 2 references the freed location. Only the data plane differs, and
+locations are opaque. So the restore refuses both until the operator has checked. The same holds for a cell whose release limit was on destroyed nodes only.
+
+| Attempt | Result |
+|---|---|
+| Read the backup's marks in a recovery without the control cell | [Built](bugs/recovery-ignores-terms.md). With an intact store, such a state is now known to be freed |
+| Store each limit on most nodes before it is granted | Not built. It would tell Safe from Freed after the loss of only the control cell and a cell's majority, and not after that of the region. Every node would store 188 KB for 8,192 cells every 30 s. The state would be the same, under the other flag |
+| Drop the objects whose locations were freed | Their records were in the lost entries |
+| A second store as a witness | The same histories exist with both rolled back |

@@ -17,9 +17,9 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | `lifecycle-trusts-clock` | Fixed | The commit checks the time by a majority of clocks |
 | `relabel-breaks-live-bucket` | Fixed | A blob can have several owners |
 | `one-record-segment-loss` | Fixed | [The marker is synced beside the first record](bugs/lost-last-record.md) |
-| `pause-can-lose` | Open | `partial-pause-lost`, only after exit code 1 |
+| `pause-can-lose` | Fixed | [A resume ends only the pauses that it has seen](bugs/partial-pause-lost.md) |
 | `old-replicas-serve` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#old-replicas-serve). A majority that is cut off cannot tell its replacement from an outage of all other nodes |
-| `unmapped-cell-lost` | Open | [`unmapped-cell-lost`](../docs/reference/known-issues.md#unmapped-cell-lost) |
+| `unmapped-cell-lost` | Fixed | [The restore takes the copy of the former owner](bugs/unmapped-cell-lost.md). Later writes have no copy |
 | `rollback-in-place` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#rollback-in-place). Every reachable disk equals that of a history without the write |
 | `late-copy-not-served` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#late-copy-not-served). Calls that were acknowledged since contradict the copy |
 | `backup-gap` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#backup-gap). Bounded disks cannot hold the writes of an unbounded outage |
@@ -29,7 +29,7 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | `storage-class-usage-empty` | Open | [`storage-class-usage-empty`](../docs/reference/known-issues.md#storage-class-usage-empty) |
 | `stale-region-chosen` | Fixed where the regions have met; argued otherwise | [Nodes remember foreign nodes](bugs/stale-region-chosen.md). What remains is [`stale-region-chosen`](../docs/reference/known-issues.md#stale-region-chosen) |
 | `uncommitted-writes-choice` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#uncommitted-writes-choice). The survivor's log is the same whether the destroyed majority committed or overwrote the entry |
-| `unverified-restore-freed` | Open | [`unverified-restore-freed`](../docs/reference/known-issues.md#unverified-restore-freed) |
+| `unverified-restore-freed` | Impossible for a region, narrowed for a cell | [`unverified-restore-freed`](../docs/reference/known-issues.md#unverified-restore-freed), with [a proof](impossible-fixes.md#unverified-restore-freed) that nobody else has tried to refute. A recovery now reads the releases in the backup. Release limits on most nodes are untried |
 | `default-retention-too-long` | Fixed | Other nodes' clocks break the tie |
 | `slow-network-status` | Open | [`slow-network-status`](../docs/reference/known-issues.md#slow-network-status) |
 | `whole-disk-copy-continues-backup` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#whole-disk-copy-continues-backup). An identical copy of a stopped original is that original's restart |

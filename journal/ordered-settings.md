@@ -29,7 +29,7 @@ The node that receives a command forwards it to the control leader, which
 
 A pause also reads the result from each cell, and repeats with a higher counter if a cell had a later resume. So a pause that exits 0 holds
 whatever the clocks show. One that has reached only some cells can still lose, if its side has missed both a later pause and its resume, and its
-clock is behind that pause.
+clock is behind that pause. That was [fixed later](bugs/partial-pause-lost.md).
 
 **Stored data and the upgrade.**
 
@@ -48,7 +48,7 @@ clock is behind that pause.
   promotion needs `--accept-freed-locations`, and a restore from that next backup is only unverified.
 - A side that removes the running nodes of the other has the quorum, and can start a backup. Its restore is unverified.
 
-**Not closed.** `skipped-incarnation` concerns a whole copy of a region, which has its own control cell. The order changes nothing there.
+**Not closed.** `skipped-incarnation` concerns a whole copy of a region, which has its own control cell. The order changes nothing there. It was [fixed later](bugs/skipped-incarnation.md).
 
 **Tests.** `ordered_settings_test.go` in the simulation, `settings_test.go` in `internal/cell/backup`, and `TestSettingsPassBetweenTheReleases`
 with the program of 6d4c551 on either side.

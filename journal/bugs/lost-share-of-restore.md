@@ -18,10 +18,7 @@ partitions, so it prints the command, and the new region can finish the restore 
 | Reopen in a partition that has no record | `cell recreate` would reopen a restore of any age |
 | Repeat only that partition, automatically | It would silently undo the writes since the recovery |
 
-**Not covered.** A partition whose replica has also missed its own split has no record, and reopens nothing. Its keys have the
-state of that replica. That is the known issue `forgotten-split-hides-restore`. The recovery deletes the former record with the
-lower keys, so nothing dates the rows. Span times would, but those of two partitions can differ by the region's age, and a false
-report would advise an operator to undo all writes since an old restore. No fix was implemented. A restore that finished under protocol version 5 is reopened only by a
+**Not covered.** A partition whose replica has also missed its own split was [fixed later](forgotten-split-hides-restore.md). A restore that finished under protocol version 5 is reopened only by a
 partition that has at least its start.
 
 **Cost.** About 30 bytes in the record of a bucket that has been restored. A repetition undoes the writes since in all
