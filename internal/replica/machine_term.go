@@ -24,10 +24,9 @@ type machineTerm struct {
 // beginTerm ends any earlier term. The store must include an entry of the term of lead.
 func (t *machineTerm) beginTerm(lead *leadership, reportProgress func()) error {
 	t.endTerm()
-	err := readStore(t.store, func(reader kv.Reader) error {
-		return t.stateMachine.BeginTerm(&progressReader{Reader: reader, reportProgress: reportProgress})
-	})
-	if err != nil {
+	view := t.store.NewView()
+	defer view.Close()
+	if err := t.stateMachine.BeginTerm(&termReader{view, reportProgress, time.Now()}); err != nil {
 		return fmt.Errorf("begin term %d: %w", lead.term, err)
 	}
 	t.lead, t.overlay = lead, t.store.NewOverlay()

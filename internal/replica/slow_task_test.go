@@ -13,35 +13,38 @@ import (
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 )
 
-// scanningMachine takes a second of BeginTerm for each key with the prefix "slow".
+// scanningMachine takes rowDuration of BeginTerm for each key with the prefix "slow".
 type scanningMachine struct {
 	replicatest.StatelessMachine
-	termCount *atomic.Int32
+	termCount   *atomic.Int32
+	rowDuration time.Duration
 }
 
 func (m scanningMachine) BeginTerm(reader kv.Reader) error {
 	m.termCount.Add(1)
 	return kv.Scan(reader, kv.PrefixRange([]byte("slow")), func(_, _ []byte) error {
-		time.Sleep(time.Second)
+		time.Sleep(m.rowDuration)
 		return nil
 	})
 }
 
 func TestSlowStartOfATermCausesNoElectionLoop(t *testing.T) {
 	for name, test := range map[string]struct {
-		valueSize    int
+		rowCount     int
+		rowDuration  time.Duration
 		maxTermCount int32
 	}{
-		"much data needs one election":            {valueSize: 8 << 20, maxTermCount: 1},
-		"slow disks need one attempt per replica": {valueSize: 1, maxTermCount: 4},
+		"a scan that progresses needs one election": {rowCount: 4, rowDuration: time.Second, maxTermCount: 1},
+		"a long read needs one attempt per replica": {rowCount: 1, rowDuration: 4 * time.Second, maxTermCount: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var termCount atomic.Int32
-			newMachine := func(*node) replica.StateMachine { return scanningMachine{termCount: &termCount} }
+			newMachine := func(*node) replica.StateMachine {
+				return scanningMachine{termCount: &termCount, rowDuration: test.rowDuration}
+			}
 			runGroup(t, replicatest.Options{NewStateMachine: newMachine}, func(t *testing.T, g *group, leader *node) {
-				value := string(make([]byte, test.valueSize))
-				for i := range 4 {
-					require.NoError(t, putValue(newContext(t), leader, fmt.Sprint("slow", i), value))
+				for i := range test.rowCount {
+					require.NoError(t, putValue(newContext(t), leader, fmt.Sprint("slow", i), "value"))
 				}
 				termCount.Store(0)
 				leader.Crash()

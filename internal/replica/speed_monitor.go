@@ -57,6 +57,9 @@ type speedMonitor struct {
 
 	slowTickCount  int
 	declineEndTick uint64
+	// hasLeftSlowDisk declines the leadership while the disk is known to be slow. Without a leader's load it
+	// causes no delay, so the balancer would bring that back.
+	hasLeftSlowDisk bool
 }
 
 func (m *speedMonitor) getLocalDelay() time.Duration {
@@ -117,11 +120,12 @@ func (m *speedMonitor) recordTick(isSlow bool) bool {
 
 func (m *speedMonitor) declineLeadership() {
 	m.slowTickCount = 0
-	m.declineEndTick = max(m.declineEndTick, m.local.tickCount+declineTicks)
+	m.declineEndTick = m.local.tickCount + declineTicks
 }
 
 func (m *speedMonitor) isDecliningLeadership() bool {
-	return m.local.tickCount < m.declineEndTick || m.sharesNodeWithHotReplica()
+	m.hasLeftSlowDisk = m.hasLeftSlowDisk && m.disk.GetKnownDelay() > 0
+	return m.local.tickCount < m.declineEndTick || m.hasLeftSlowDisk || m.sharesNodeWithHotReplica()
 }
 
 func (m *speedMonitor) sharesNodeWithHotReplica() bool {

@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 const (
@@ -14,8 +12,6 @@ const (
 	machineStallTicks = 20
 	// maxExtraStallTicks bounds the extraTicks of a stallTimer.
 	maxExtraStallTicks = 600
-	// progressSize is the number of scanned bytes that count as progress.
-	progressSize = 8 << 20
 	// minWrittenSizePerTick is the rate below which writing or applying a large entry counts as a stall.
 	minWrittenSizePerTick = 512 << 10
 )
@@ -50,33 +46,4 @@ func (t *stallTimer) extendTask(extraTicks uint64) {
 
 func (t *stallTimer) getStallLocked() time.Duration {
 	return t.local.measureStall(t.startTick, machineStallTicks+t.extraTicks)
-}
-
-// progressReader calls reportProgress each time its iterators have passed progressSize bytes of values.
-type progressReader struct {
-	kv.Reader
-	reportProgress func()
-	unreportedSize int
-}
-
-func (r *progressReader) NewIterator(bounds kv.Range) (kv.Iterator, error) {
-	iterator, err := r.Reader.NewIterator(bounds)
-	if err != nil {
-		return nil, err
-	}
-	return progressIterator{iterator, r}, nil
-}
-
-type progressIterator struct {
-	kv.Iterator
-	reader *progressReader
-}
-
-func (i progressIterator) Next() bool {
-	i.reader.unreportedSize += len(i.Value())
-	if i.reader.unreportedSize >= progressSize {
-		i.reader.unreportedSize = 0
-		i.reader.reportProgress()
-	}
-	return i.Iterator.Next()
 }

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"time"
-
-	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const (
@@ -172,8 +170,7 @@ func (p *transferPolicy) leaveIfDiskReadsSlowlyLocked(lead *leadership) {
 	}
 	cause := transferCause{description: "the disk reads slowly", delay: delay, isBetter: isBetter}
 	if p.leaveIfAllowedLocked(lead, cause) {
-		// Without a leader's load the disk looks fast, and the balancer would bring that back.
-		p.speed.declineEndTick = p.local.tickCount + uint64(scheduling.SlowDiskLifetime/tickInterval)
+		p.speed.hasLeftSlowDisk = true
 		p.local.counters.SlowTransfers++
 	}
 }

@@ -68,6 +68,8 @@ type Engine struct {
 	lookupDescriptors *semaphore.Weighted
 	// preloadSlot lets one store at a time run PreloadMetadata.
 	preloadSlot *semaphore.Weighted
+	// fetchSlots limits the chunks that View.FetchRange has in flight.
+	fetchSlots *semaphore.Weighted
 	// diskSize is that of all open stores, and so about what the block cache could hold.
 	diskSize atomic.Int64
 	// restoreBlockCapacity undoes the last ShrinkBlockCache.
@@ -94,7 +96,10 @@ func NewEngine(config EngineConfig) *Engine {
 		files:       pebble.NewFileCache(scheduling.GetCoreCount(), tableFileLimit),
 		compactions: &compactionPool{freeSlotCount: max(1, scheduling.GetCoreCount()/2)},
 		preloadSlot: semaphore.NewWeighted(1),
-		warmup:      &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},
+		fetchSlots:  semaphore.NewWeighted(maxFetchedChunkCount),
+		warmup: &warmup{
+			fs: config.FS, disk: config.Disk, remainingSize: config.CacheSize, tables: map[string]*coldTable{},
+		},
 
 		largeStoreFactor:     defaultLargeStoreFactor,
 		lookupDescriptors:    semaphore.NewWeighted(int64(tableFileLimit)),

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const (
@@ -25,7 +27,8 @@ const (
 // empty after a power loss. It does nothing unless all stores fit: calls then keep
 // needing the disk, and fetching more than they request would only delay them.
 type warmup struct {
-	fs vfs.FS
+	fs   vfs.FS
+	disk *scheduling.DiskMeter
 
 	mutex sync.Mutex
 	// remainingSize is the size of tables that may still be added.
@@ -83,7 +86,7 @@ func (w *warmup) fetchTables(ctx context.Context) {
 	for table := w.takeMostReadTable(); table != nil && ctx.Err() == nil; table = w.takeMostReadTable() {
 		// A compaction may have deleted the table.
 		if file, err := w.fs.Open(table.path, vfs.RandomReadsOption); err == nil {
-			table.fetchRemainder(file)
+			table.fetchRemainder(file, w.disk)
 			_ = file.Close()
 		}
 	}
@@ -128,7 +131,7 @@ func (t *coldTable) startFetch(file vfs.File, chunk int64) bool {
 }
 
 // fetchRemainder starts at the end, which holds the filter and the index.
-func (t *coldTable) fetchRemainder(file vfs.File) {
+func (t *coldTable) fetchRemainder(file vfs.File, disk *scheduling.DiskMeter) {
 	var inFlight []int64
 	for chunk := int64(len(t.isFetched)) - 1; chunk >= 0; chunk-- {
 		isStarted := t.startFetch(file, chunk)
@@ -136,9 +139,15 @@ func (t *coldTable) fetchRemainder(file vfs.File) {
 			inFlight = append(inFlight, chunk)
 		}
 		if len(inFlight) == warmupQueueDepth {
-			// The read only waits for the chunk.
-			_, _ = file.ReadAt(make([]byte, 1), inFlight[0]*warmupChunkSize)
+			waitForChunk(file, inFlight[0]*warmupChunkSize, disk)
 			inFlight = inFlight[1:]
 		}
 	}
+}
+
+// waitForChunk follows the readahead of the chunk at offset.
+func waitForChunk(file vfs.File, offset int64, disk *scheduling.DiskMeter) {
+	disk.BeginRead()
+	defer disk.EndRead()
+	_, _ = file.ReadAt(make([]byte, 1), offset)
 }

@@ -19,3 +19,9 @@ type Prefetcher interface {
 	// PrefetchKeys prepares the Get calls for keys, whose elements it may overwrite. It reads no file.
 	PrefetchKeys(keys [][]byte)
 }
+
+// RangeFetcher is a Reader that can overlap the disk reads of a scan.
+type RangeFetcher interface {
+	// FetchRange reads the files of bounds in the background, until stop is called.
+	FetchRange(bounds Range) (stop func())
+}

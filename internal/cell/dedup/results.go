@@ -67,6 +67,9 @@ func Load(reader kv.Reader, now time.Duration) (*Results, error) {
 
 func scanUnexpired(reader kv.Reader, now time.Duration, visit func(item, pageID)) error {
 	unexpired := kv.Range{Start: pageID{slot: getSlot(now)}.appendKey(nil), End: []byte{Keyspace + 1}}
+	if fetcher, canFetch := reader.(kv.RangeFetcher); canFetch {
+		defer fetcher.FetchRange(unexpired)()
+	}
 	return kv.Scan(reader, unexpired, func(key, page []byte) error {
 		id, err := parsePageKey(key)
 		if err != nil {
