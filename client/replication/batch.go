@@ -129,6 +129,8 @@ func (r *replicator) applyConcurrently(ctx context.Context, writes []write) (con
 	return slices.Concat(keysByWorker...), err
 }
 
+const microsecondsPerMillisecond = 1000
+
 var errOrderIsAssumed = errors.New("the key can have another order in the source")
 
 func isConflict(err error) bool {
@@ -172,6 +174,14 @@ func (r *replicator) replaceEntry(ctx context.Context, applied *write) error {
 		applied.version.NewerVersionCount = 0 // Protocol version 5 takes it for isOldest.
 	}
 	response, err := r.callRegion(ctx, r.Destination, request)
+	// A stored null version whose time implies its write ID accepts no other time.
+	if errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT) && applied.versionID == nullVersionID &&
+		applied.version.WriteId%microsecondsPerMillisecond == 0 {
+		repeated := write{key: applied.key, versionID: nullVersionID, ifWriteID: &applied.version.WriteId}
+		if err = r.removeEntry(ctx, &repeated); err == nil {
+			response, err = r.callRegion(ctx, r.Destination, request)
+		}
+	}
 	// Only a later change supersedes a write that was the newest. Another, such as a restore, can lower the write ID.
 	if response.GetPutVersion().GetIsSuperseded() && !applied.wasNewest {
 		if err = r.removeEntry(ctx, applied); err == nil {

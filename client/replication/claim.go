@@ -135,6 +135,7 @@ func (r *replicator) loadCheckpoint(ctx context.Context, pair bucketPair) error 
 	}
 	if !r.checkpoint.hasHistories(pair.destinationHistoryIDs) {
 		r.restartCopy("a recovery can have lost writes of the standby")
+		r.checkpoint.IsHeld = r.checkpoint.IsHeld && len(r.checkpoint.HistoryIDs) == 0 // A new one has no history.
 		r.checkpoint.HistoryIDs = pair.destinationHistoryIDs
 	}
 	return nil

@@ -18,8 +18,8 @@ import (
 
 // The source withholds the garbage of the changes that the standby can lack, so a promoted standby has its bytes.
 //
-// Invariant: while the stored checkpoint has IsHeld, the owner of the standby's locations has freed none of them,
-// unless an operator has released the hold.
+// Invariant: while isHeldIn is true of the stored checkpoint, the owner of the standby's locations has freed none of
+// them, unless an operator has released the hold or a recovery has lost it.
 
 // A follower advances its hold after holdInterval if it has applied a change, and otherwise after idleHoldInterval.
 const (
@@ -56,13 +56,26 @@ type garbageHold struct {
 	isInOwner bool
 }
 
-// IsHeld reports whether the owner of standby's locations has withheld all that standby references. It is true
+// IsHeld reports whether the owner of a standby's locations has withheld all that the standby references. It is true
 // for a standby of another kind of writer, which must ensure that itself.
-func IsHeld(standby *cellindexv1.BucketStandby) bool {
+func IsHeld(
+	ctx context.Context, region *client.Client, account, bucket string, standby *cellindexv1.BucketStandby,
+) (bool, error) {
 	decoded := decodeCheckpoint(standby)
+	if decoded.SourceBucketID == "" {
+		return true, nil
+	}
+	r := &replicator{Config: Config{Account: account, Bucket: bucket}}
+	historyIDs, err := r.fetchHistoryIDs(ctx, region)
 	// A cutover promotes its destination only after it has ended WITHHOLD.
-	return decoded.IsHeld || decoded.SourceBucketID == "" ||
-		standby.GetEarlierGarbage() == cellindexv1.BucketStandby_WITHHOLD
+	isWithheld := standby.EarlierGarbage == cellindexv1.BucketStandby_WITHHOLD &&
+		containsAll(decoded.DemotedHistoryIDs, historyIDs)
+	return err == nil && (isWithheld || decoded.isHeldIn(historyIDs)), err
+}
+
+// isHeldIn is false after a recovery of the standby, which can return versions that the hold has passed.
+func (c *checkpoint) isHeldIn(historyIDs []uint64) bool {
+	return c.IsHeld && c.hasHistories(historyIDs)
 }
 
 // beginHold holds all garbage of the source, unless the standby has a hold.

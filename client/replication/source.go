@@ -54,7 +54,9 @@ func (r *replicator) fetchValidSource(ctx context.Context) (*bucketState, error)
 		return nil, errSourceReplaced
 	}
 	r.isSourceStandby, r.hasSourceRevision = source.Standby != nil, source.Revision != nil
-	r.sourceHolds, r.isSourceHeld = source.Holds, source.Standby == nil || decodeCheckpoint(source.Standby).IsHeld
+	stored := decodeCheckpoint(source.Standby)
+	r.sourceHolds = source.Holds
+	r.isSourceHeld = source.Standby == nil || stored.isHeldIn(r.checkpoint.SourceHistoryIDs)
 	return source, r.checkSourceRole(source)
 }
 

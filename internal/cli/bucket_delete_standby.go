@@ -20,6 +20,11 @@ func newBucketDeleteStandbyCommand(env *environment) *cobra.Command {
 			return withExitCode(exitRefused, fmt.Errorf("deletion refused: %s can be the only copy of its versions. "+
 				"Check that its source serves them, and pass --confirm", address.formatBucket()))
 		}
+		state, err := region.GetBucketStandby(ctx,
+			&cellindexv1.GetBucketStandbyRequest{Account: address.account, Bucket: address.bucket})
+		if err != nil {
+			return err
+		}
 		switch err := replication.DeleteStandby(ctx, region, address.account, address.bucket); {
 		case errors.Is(err, replication.ErrRefused):
 			return withExitCode(exitRefused, err)
@@ -27,9 +32,14 @@ func newBucketDeleteStandbyCommand(env *environment) *cobra.Command {
 			return err
 		}
 		operands := []string{address.formatBucket(), replication.NameBucket(region, address.account, address.bucket)}
-		return printResult(env, &cellindexv1.DeleteBucketResponse{}, printLine("Deleted the standby "+operands[0]+
-			". If it was replicated to, run this in its source's region: "+
-			shell.FormatCommand("", "bucket release-hold", operands, "--confirm")))
+		advice := "If it was replicated to, run this in its source's region: " +
+			shell.FormatCommand("", "bucket release-hold", operands, "--confirm")
+		if len(state.Holds) > 0 {
+			advice = fmt.Sprintf("Its hold in its source also protects its own standbys %q. Keep that hold until each "+
+				"is deleted, or has been replicated to from the owner", state.Holds)
+		}
+		return printResult(env, &cellindexv1.DeleteBucketResponse{},
+			printLine("Deleted the standby "+operands[0]+". "+advice))
 	}
 	command := &cobra.Command{
 		Use:   "delete-standby " + string(bucketAddress),

@@ -24,9 +24,14 @@ func newBucketPromoteCommand(env *environment) *cobra.Command {
 				printLine(address.formatBucket()+" is no standby"))
 		case !isConfirmed:
 			return withExitCode(exitRefused, explainPromotion(address, state))
-		case !replication.IsHeld(state.Standby) && !acceptsFreedLocations:
-			return withExitCode(exitRefused, fmt.Errorf(`promotion refused: %s has no hold in its owner,
-which can have freed the bytes of the versions that it has replaced or deleted since. Nothing was changed.
+		}
+		switch isHeld, err := replication.IsHeld(ctx, region, address.account, address.bucket, state.Standby); {
+		case acceptsFreedLocations:
+		case err != nil:
+			return err
+		case !isHeld:
+			return withExitCode(exitRefused, fmt.Errorf(`promotion refused: %s has no hold in its owner, or
+was recovered since. The owner can have freed the bytes of versions that it has replaced. Nothing was changed.
 Replicate from the owner first. If that is lost, pass --accept-freed-locations`, address.formatBucket()))
 		}
 		request := &cellindexv1.PutBucketStandbyRequest{

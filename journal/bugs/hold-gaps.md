@@ -27,6 +27,17 @@ because an attempt needed the source. A running follower now claims the standby 
 **Not fixed.** The grace period counts from the source's change, so it protects no download that began in a standby which lagged by
 more than that period. The manual states that.
 
+## Six more, from an independent tester of these fixes
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `--overwrite` from a promoted standby made a former source free the new owner's bytes | The claim ended that standby's hold, and only an owner dropped its garbage | A claim that ends a hold drops the garbage | `TestFormerSourceFreesNothingThatItHasHeldForItsNewSource` |
+| A partition whose split a recovery had forgotten freed the standby's bytes | Its repaired record had no hold | The state of a split bucket names the holds, and a recovered partition adopts them | `TestRecoveryThatForgetsASplitKeepsTheHold` |
+| The middle of a chain lost a write, and the owner freed it | Its removal left no garbage there | A hold that has not advanced since a recovery counts as held garbage | `TestRecoveredBucketHasHeldGarbageUntilItsStandbyHasCaughtUp` |
+| A recovered standby was promoted with freed locations | `isHeld` outlasted the recovery | It holds only in the checkpoint's histories | `TestRecoveredStandbyIsNotHeldUntilItHasCaughtUp` |
+| The `release-hold` that `delete-standby` printed exposed the end of a chain | The advice ignored the deleted standby's own holds | The command names those standbys instead. An operator who releases the hold anyway still exposes them | The tester's script |
+| Every run exited 1 once a `null` version had kept its write ID and got another time | The standby stores such a version without its own write ID | The replicator removes that entry and repeats the call | `TestStandbyCopiesANullVersionThatGetsAnotherTime` |
+
 ## recovery-loses-hold
 
 A recovery to a time before a source's first hold loses it. The replicator was then refused before it created one, so a running follower

@@ -43,6 +43,8 @@ type BucketState struct {
 	// These keep a partition that has lost its record from reusing identifiers.
 	LastSequence     uint64 `protobuf:"varint,10,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	IdentifierOffset uint64 `protobuf:"varint,11,opt,name=identifier_offset,json=identifierOffset,proto3" json:"identifier_offset,omitempty"`
+	// The standbys of the sender's holds, which a recovered partition can have lost.
+	Holds []string `protobuf:"bytes,13,rep,name=holds,proto3" json:"holds,omitempty"`
 	// Set from the first step of a bucket restore to its last. The time is in Unix nanoseconds.
 	RestoreId         int64 `protobuf:"varint,20,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	RestoreTargetTime int64 `protobuf:"varint,21,opt,name=restore_target_time,json=restoreTargetTime,proto3" json:"restore_target_time,omitempty"`
@@ -173,6 +175,13 @@ func (x *BucketState) GetIdentifierOffset() uint64 {
 		return x.IdentifierOffset
 	}
 	return 0
+}
+
+func (x *BucketState) GetHolds() []string {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
 }
 
 func (x *BucketState) GetRestoreId() int64 {
@@ -428,7 +437,7 @@ var File_internal_base_peerpb_partition_state_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_partition_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/base/peerpb/partition_state.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/bucket.proto\"\xef\x05\n" +
+	"*internal/base/peerpb/partition_state.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/bucket.proto\"\x85\x06\n" +
 	"\vBucketState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
@@ -446,7 +455,8 @@ const file_internal_base_peerpb_partition_state_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\t \x01(\bR\risUnconfirmed\x12#\n" +
 	"\rlast_sequence\x18\n" +
 	" \x01(\x04R\flastSequence\x12+\n" +
-	"\x11identifier_offset\x18\v \x01(\x04R\x10identifierOffset\x12\x1d\n" +
+	"\x11identifier_offset\x18\v \x01(\x04R\x10identifierOffset\x12\x14\n" +
+	"\x05holds\x18\r \x03(\tR\x05holds\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x14 \x01(\x03R\trestoreId\x12.\n" +
 	"\x13restore_target_time\x18\x15 \x01(\x03R\x11restoreTargetTime\x12N\n" +

@@ -50,6 +50,11 @@ func (m *BucketState) CloneVT() *BucketState {
 			r.Configuration = proto.Clone(rhs).(*v1.BucketConfiguration)
 		}
 	}
+	if rhs := m.Holds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Holds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -172,6 +177,15 @@ func (this *BucketState) EqualVT(that *BucketState) bool {
 	}
 	if this.DemotionCount != that.DemotionCount {
 		return false
+	}
+	if len(this.Holds) != len(that.Holds) {
+		return false
+	}
+	for i, vx := range this.Holds {
+		vy := that.Holds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.RestoreId != that.RestoreId {
 		return false
@@ -364,6 +378,15 @@ func (m *BucketState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if len(m.Holds) > 0 {
+		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Holds[iNdEx])
+			copy(dAtA[i:], m.Holds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holds[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
+		}
 	}
 	if m.DemotionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DemotionCount))
@@ -715,6 +738,12 @@ func (m *BucketState) SizeVT() (n int) {
 	}
 	if m.DemotionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DemotionCount))
+	}
+	if len(m.Holds) > 0 {
+		for _, s := range m.Holds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.RestoreId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
@@ -1122,6 +1151,38 @@ func (m *BucketState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Holds = append(m.Holds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)

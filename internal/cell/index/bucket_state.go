@@ -165,6 +165,9 @@ func (b *bucketWriter) receiveState(received *peerpb.BucketState, scope *Scope) 
 		b.lastSequence = max(b.lastSequence, sequence(received.LastSequence))
 		b.identifierOffset, b.modified = max(b.identifierOffset, received.IdentifierOffset), true
 	}
+	if b.isUnconfirmed(historyID) {
+		b.adoptHolds(received.Holds)
+	}
 	if revision := sequence(received.Revision); revision > b.stateRevision {
 		adopt := b.adoptState
 		if b.isUnconfirmed(historyID) {

@@ -101,6 +101,7 @@ func (b *bucketReader) describePartition(historyID uint64, refusal error) (*peer
 		Exists: b.exists, Generation: b.generation, CreationTimeMs: b.creationTimeMs,
 		Configuration: configuration, IsClosed: b.isClosed, IsUnconfirmed: b.isUnconfirmed(historyID),
 		LastSequence: uint64(b.lastSequence), IdentifierOffset: b.identifierOffset, DemotionCount: b.demotionCount,
+		Holds: b.standbyHolds.listStandbys(),
 	}}
 	if refusal = cmp.Or(b.checkDeletionCounts(), refusal); refusal != nil {
 		result.DeletionRefusal = cellindexv1.AsError(refusal).Message

@@ -89,7 +89,9 @@ func (r *bucketRecord) isStandby() bool { return r.standbyWriterID != 0 }
 
 // copyStandby takes nil for an owner.
 func (r *bucketRecord) copyStandby(next *cellindexv1.BucketStandby) {
-	if next != nil && next.EarlierGarbage == cellindexv1.BucketStandby_DROP && (!r.isStandby() || r.withholdsGarbage) {
+	// A former source delivers its earlier garbage, but a source with a hold can lack the changes that released it.
+	if next != nil && next.EarlierGarbage == cellindexv1.BucketStandby_DROP &&
+		(!r.isStandby() || r.withholdsGarbage || findStandbyHold(r.standbyHolds.decode(), next.Source) >= 0) {
 		r.lastDisownedChunk = r.lastSequence
 	}
 	r.standbyWriterID = next.GetWriterId()

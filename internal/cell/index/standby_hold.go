@@ -117,10 +117,26 @@ func (r *bucketRecord) findLastReplicatedChunk(ignoredStandbys ...string) sequen
 	return last
 }
 
+// newHold covers all garbage.
+func (b *bucketWriter) newHold(standby string) standbyHold {
+	return standbyHold{standby: standby, advanceTime: b.spanTime, historyMark: endOfChunks}
+}
+
+// adoptHolds gives a recovered partition those that another one has.
+func (b *bucketWriter) adoptHolds(standbys []string) {
+	for _, standby := range standbys {
+		holds := b.standbyHolds.decode()
+		if findStandbyHold(holds, standby) < 0 && b.protocolVersion >= standbyHoldProtocolVersion {
+			b.standbyHolds, b.modified = encodeStandbyHolds(append(holds, b.newHold(standby))), true
+		}
+	}
+}
+
 // holdsLostWrites reports whether a standby can have a write that the history with historyID lacks.
-func (r *bucketRecord) holdsLostWrites(historyID uint64) bool {
-	return slices.ContainsFunc(r.standbyHolds.decode(), func(hold standbyHold) bool {
-		return hold.historyID != historyID || hold.sequence < hold.historyMark
+func (r *bucketRecord) holdsLostWrites(historyID uint64, ignoredStandbys ...string) bool {
+	return historyID != 0 && slices.ContainsFunc(r.standbyHolds.decode(), func(hold standbyHold) bool {
+		return (hold.historyID != historyID || hold.sequence < hold.historyMark) &&
+			!slices.Contains(ignoredStandbys, hold.standby)
 	})
 }
 
@@ -146,7 +162,9 @@ func (b *bucketWriter) findHeldGarbage(
 		mark = b.lastSequence
 	}
 	replicated := b.findLastReplicatedChunk(request.IgnoredStandbys...)
-	if response.Mark = uint64(mark); replicated >= mark {
+	// The removal of a lost write leaves no garbage.
+	response.Mark, response.HasHeldGarbage = uint64(mark), b.holdsLostWrites(b.historyID, request.IgnoredStandbys...)
+	if response.HasHeldGarbage || replicated >= mark {
 		return nil
 	}
 	response.HasHeldGarbage = b.pendingGarbageCount > 0 && replicated < b.pendingChunk && b.pendingChunk <= mark
@@ -177,14 +195,13 @@ func (b *bucketWriter) holdGarbage(request *cellindexv1.HoldGarbageRequest) (*ce
 		response.HasEnded = true
 		return response.Envelope(), nil
 	}
-	if index < 0 && len(holds) == maxStandbyHoldCount {
+	if index < 0 && len(holds) >= maxStandbyHoldCount {
 		return nil, cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
 			"bucket %q already has holds of %d standbys, such as %q: end one with 'cellindex bucket release-hold'",
 			b.name, len(holds), holds[0].standby)
 	}
 	if index < 0 {
-		index = len(holds)
-		holds = append(holds, standbyHold{standby: request.Standby, advanceTime: b.spanTime, historyMark: endOfChunks})
+		index, holds = len(holds), append(holds, b.newHold(request.Standby))
 	}
 	hold := &holds[index]
 	// A mark of a lost history can be above the sequences of later garbage.

@@ -134,3 +134,42 @@ func TestLostWriteIsHeldUntilTheStandbyHasCaughtUpWithTheRecovery(t *testing.T) 
 	f.holdGarbage("k", "east", mark)
 	f.requireResolution(pb.ResolveLocationResponse_UNREFERENCED, "k", 0)
 }
+
+func TestFormerSourceFreesNothingThatItHasHeldForItsNewSource(t *testing.T) {
+	f := newHoldFixture(t)
+	f.holdGarbage("k", "lagging", 0)
+	f.releaseLocation("k", "A")
+	f.cutOver()
+	claim := newDemotion()
+	claim.IfWriterId, claim.Standby.Source = testWriterID, "lagging"
+	f.executeRequest(claim)
+	require.Empty(t, f.getStandby().Holds)
+	require.Empty(t, f.listGarbageLocations())
+}
+
+func TestRecoveredBucketHasHeldGarbageUntilItsStandbyHasCaughtUp(t *testing.T) {
+	f := newHoldFixture(t)
+	hasHeldGarbage := func() bool {
+		return f.executeRequest(&pb.HoldGarbageRequest{Key: "k"}).GetHoldGarbage().HasHeldGarbage
+	}
+	f.holdGarbage("k", "east", 0)
+	require.False(t, hasHeldGarbage())
+	f.recoverCell(0, f.copyCell(0))
+	require.True(t, hasHeldGarbage())
+	f.holdGarbage("k", "east", f.holdGarbage("k", "east", 0))
+	require.False(t, hasHeldGarbage())
+}
+
+func TestRecoveryThatForgetsASplitKeepsTheHold(t *testing.T) {
+	f := newHoldFixture(t)
+	f.putObject("z", "Z")
+	f.holdGarbage("k", "east", 0)
+	earlier := f.copyCell(0)
+	f.splitAt("m")
+	f.recoverCell(1, earlier)
+	f.maintainPartitions()
+	f.deleteObject("z", "")
+	require.Empty(t, f.listGarbageLocations())
+	f.releaseHold("east", "z")
+	require.Equal(t, []string{"Z"}, f.listGarbageLocations())
+}

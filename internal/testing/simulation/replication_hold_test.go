@@ -37,7 +37,11 @@ func (p regionPair) releaseHold() {
 	require.Contains(p.t, released, standby)
 }
 
-func (p regionPair) isStandbyHeld() bool { return replication.IsHeld(p.reverse().getSourceStandby()) }
+func (p regionPair) isStandbyHeld() bool {
+	isHeld, err := replication.IsHeld(p.t.Context(), p.Destination, p.Account, p.Bucket, p.reverse().getSourceStandby())
+	require.NoError(p.t, err)
+	return isHeld
+}
 
 func TestSourceFreesNoLocationOfAStandbyThatLagsBeyondTheFeed(t *testing.T) {
 	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
@@ -209,5 +213,35 @@ func TestRefusedRunRestoresALostHold(t *testing.T) {
 		p.requireRefusal(replication.CatchUp, "can have the only copy")
 		p.putLocation("k", "later")
 		require.Empty(t, p.collectSourceGarbage())
+	})
+}
+
+func TestRecoveredStandbyIsNotHeldUntilItHasCaughtUp(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, p *cutoverProbe) {
+		p.cutOver()
+		p.pair.reverse().catchUp()
+		require.True(t, p.pair.reverse().isStandbyHeld())
+		p.loseWrites(func() {})
+		backward := p.pair.reverse()
+		require.False(t, backward.isStandbyHeld())
+		claimed := backward.startPaused(replication.CatchUp,
+			func() bool { return replication.IsCopyIncomplete(p.pair.getSourceStandby()) })
+		require.False(t, backward.isStandbyHeld())
+		require.NoError(t, claimed.finish())
+		require.True(t, backward.isStandbyHeld())
+	})
+}
+
+func TestStandbyCopiesANullVersionThatGetsAnotherTime(t *testing.T) {
+	runWithTwoRegions(t, func(_ *testing.T, p regionPair) {
+		const timeMs = 9e11
+		for _, offsets := range [][]int64{{5, 0}, {5}} {
+			for _, offset := range offsets {
+				p.callSource(&pb.PutVersionRequest{Version: &pb.ObjectVersion{
+					Key: "k", Location: []byte("A"), WriteId: 1000 * timeMs, LastModifiedMs: timeMs + offset,
+				}})
+			}
+			p.catchUp()
+		}
 	})
 }
