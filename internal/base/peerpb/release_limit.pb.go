@@ -385,8 +385,10 @@ type RecoveryProof struct {
 	Spans []*v1.Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The operator has accepted that the state references freed locations. It applies to every span.
 	HasFreedLocations bool `protobuf:"varint,4,opt,name=has_freed_locations,json=hasFreedLocations,proto3" json:"has_freed_locations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unless it is 0, every span starts this lineage. Only the restore of a region sets it.
+	Lineage       int64 `protobuf:"zigzag64,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryProof) Reset() {
@@ -445,6 +447,13 @@ func (x *RecoveryProof) GetHasFreedLocations() bool {
 		return x.HasFreedLocations
 	}
 	return false
+}
+
+func (x *RecoveryProof) GetLineage() int64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
 }
 
 type GrantReleaseLimitsRequest_Grant struct {
@@ -549,13 +558,14 @@ const file_internal_base_peerpb_release_limit_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x125\n" +
 	"\x05limit\x18\x03 \x01(\v2\x1f.cellindex.peer.v1.ReleaseLimitR\x05limit\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\"\x1c\n" +
-	"\x1aGrantReleaseLimitsResponse\"\xc8\x01\n" +
+	"\x1aGrantReleaseLimitsResponse\"\xe2\x01\n" +
 	"\rRecoveryProof\x12\x1f\n" +
 	"\vis_verified\x18\x01 \x01(\bR\n" +
 	"isVerified\x12)\n" +
 	"\x0elost_cell_time\x18\x02 \x01(\x12H\x00R\flostCellTime\x88\x01\x01\x12(\n" +
 	"\x05spans\x18\x03 \x03(\v2\x12.cellindex.v1.SpanR\x05spans\x12.\n" +
-	"\x13has_freed_locations\x18\x04 \x01(\bR\x11hasFreedLocationsB\x11\n" +
+	"\x13has_freed_locations\x18\x04 \x01(\bR\x11hasFreedLocations\x12\x18\n" +
+	"\alineage\x18\x05 \x01(\x12R\alineageB\x11\n" +
 	"\x0f_lost_cell_timeB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (

@@ -170,6 +170,7 @@ func (m *RecoveryProof) CloneVT() *RecoveryProof {
 	r := new(RecoveryProof)
 	r.IsVerified = m.IsVerified
 	r.HasFreedLocations = m.HasFreedLocations
+	r.Lineage = m.Lineage
 	if rhs := m.LostCellTime; rhs != nil {
 		tmpVal := *rhs
 		r.LostCellTime = &tmpVal
@@ -413,6 +414,9 @@ func (this *RecoveryProof) EqualVT(that *RecoveryProof) bool {
 		}
 	}
 	if this.HasFreedLocations != that.HasFreedLocations {
+		return false
+	}
+	if this.Lineage != that.Lineage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -805,6 +809,11 @@ func (m *RecoveryProof) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lineage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Lineage)<<1)^uint64((m.Lineage>>63))))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HasFreedLocations {
 		i--
 		if m.HasFreedLocations {
@@ -1016,6 +1025,9 @@ func (m *RecoveryProof) SizeVT() (n int) {
 	}
 	if m.HasFreedLocations {
 		n += 2
+	}
+	if m.Lineage != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Lineage))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1943,6 +1955,27 @@ func (m *RecoveryProof) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasFreedLocations = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.Lineage = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,8 @@ package locationcheck
 import (
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -30,6 +32,7 @@ type Verdict struct {
 	// These are the fields of the peerpb.RecoveryProof.
 	lostLimit *int64
 	spans     []*cellindexv1.Span
+	lineage   int64
 }
 
 // NewUnverified returns the verdict for evidence that is missing for reason.
@@ -69,10 +72,17 @@ func (v Verdict) CheckRecoveryAccepted(request Acceptance) error {
 	return nil
 }
 
+// NewRegionVerdict returns the verdict of each cell of the restored region regionID. Their spans share one lineage, so
+// that a merge hides none. It is below that of any later resumption.
+func NewRegionVerdict(regionID string) Verdict {
+	return Verdict{Level: Unverified, lineage: -1 - int64(xxhash.Sum64String(regionID)>>1)}
+}
+
 // AppendProof follows cell.RecoveryEffects in effects, and needs a final verdict. Without a proof,
 // every state from before the recovery is unverified for a bucket restore.
 func (v Verdict) AppendProof(effects *kv.Batch, acceptsFreedLocations bool) error {
 	proof := &peerpb.RecoveryProof{IsVerified: v.Level == Safe, LostCellTime: v.lostLimit, Spans: v.spans}
+	proof.Lineage = v.lineage
 	proof.HasFreedLocations = acceptsFreedLocations && v.Level != Safe
 	return cell.WriteRecoveryProof(effects, proof)
 }

@@ -25,7 +25,7 @@ type LostReleases struct {
 }
 
 // GetLineage returns a value that two states of a span share only if ReleasedTime covers every recovery between
-// them. It is the ResumeTime of the last resumption without a proof.
+// them. It is the ResumeTime of the last resumption without a proof, or negative if that has restored the region.
 func (r Record) GetLineage() time.Duration {
 	if r.LineageResumeTime == r.ResumeTime {
 		return r.Lineage
@@ -67,6 +67,9 @@ func (s *State) ApplyRecoveryProof(previous *State, proof *peerpb.RecoveryProof)
 	for i := range next.Records {
 		resumed := &next.Records[i]
 		resumed.HasFreedLocations = resumed.HasFreedLocations || (proof.HasFreedLocations && resumed.Cell == s.Cell)
+		if proof.Lineage != 0 && resumed.Cell == s.Cell {
+			resumed.Lineage, resumed.LineageResumeTime = time.Duration(proof.Lineage), resumed.ResumeTime
+		}
 		earlier := previous.FindOwned(resumed.Span.Start())
 		if earlier == nil || len(routing.SpanSet{resumed.Span}.Subtract(provenSpans)) > 0 {
 			continue

@@ -222,6 +222,7 @@ func (r *regionRestore) newPlan(record *peerpb.InitialRestore) (*regionPlan, err
 		initial := recovery.InitialState{
 			SourceEffects: restored.state, Ownership: recoveries[i], Retention: record.Retention,
 			AcceptsFreedLocations: r.request.AcceptFreedLocations,
+			Verdict:               locationcheck.NewRegionVerdict(r.routingMap.RegionID()),
 		}
 		effects, err := initial.Encode()
 		if err != nil {

@@ -18,7 +18,7 @@ import (
 )
 
 // maxRestoreSeedCount bounds the slow set. The quick one has a third of the seeds, because each runs two regions.
-const maxRestoreSeedCount = 30
+const maxRestoreSeedCount = 60
 
 var (
 	modelKeys       = []string{"a", "h", "p", "z"}
@@ -50,6 +50,8 @@ type modelRun struct {
 	model                      bucketModel
 	history                    []datedModel
 	valueCount                 int
+	// hasUnprovenSpan means that a survivor has not known the move of a partition to be committed.
+	hasUnprovenSpan bool
 }
 
 type datedModel struct {
@@ -71,6 +73,7 @@ func (r *modelRun) runCommands() {
 	commands := []func(){
 		r.changeSettings, r.changeSettings, r.restoreOnce, r.restoreDuringWrites, r.restoreDuringPowerLoss,
 		r.restoreDuringLossOfCell, r.importVersions, r.deleteAndRestoreBucket, r.recreateBucket,
+		r.restoreLostCell, r.restoreLostRegion,
 	}
 	r.writeKeys()
 	for _, i := range r.commandRandom.Perm(len(commands)) {
@@ -236,6 +239,17 @@ func (r *modelRun) drawTarget() datedModel {
 	return existing[r.commandRandom.IntN(len(existing))]
 }
 
+func (r *modelRun) newRestoreRequest(instant time.Time) *cellindexv1.RestoreBucketRequest {
+	request := r.splitProbe.newRestoreRequest(instant)
+	request.AcceptUnverifiedLocations = r.hasUnprovenSpan
+	return request
+}
+
+func (r *modelRun) restoreBucket(instant time.Time) error {
+	_, err := r.connectToBackups().RestoreBucket(r.t.Context(), r.newRestoreRequest(instant))
+	return err
+}
+
 func (r *modelRun) restoreOnce() {
 	target := r.drawTarget()
 	require.NoError(r.t, r.restoreBucket(target.instant))
@@ -254,7 +268,9 @@ func (r *modelRun) startSlowRestore(target datedModel) (result <-chan error, spe
 	}()
 	first := &cellindexv1.GetObjectRequest{Account: bulkName, Bucket: bulkName, Key: modelKeys[0]}
 	for startTime := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		require.Less(r.t, time.Since(startTime), RecoveryTimeout)
+		if time.Since(startTime) >= RecoveryTimeout {
+			require.Fail(r.t, "the restore has not changed the first key", "its result: %v", <-results)
+		}
 		if response, _ := r.writer.client.GetObject(r.t.Context(), first); response.GetObject().GetEtag() != etag {
 			return results, speedUp
 		}
@@ -291,6 +307,8 @@ func (r *modelRun) restoreDuringLossOfCell() {
 	r.putKey(modelKeys[len(modelKeys)-1])
 	lost := r.restoreProbe
 	lost.source = partitions[r.faultRandom.IntN(len(partitions))].Cell
+	r.hasUnprovenSpan = r.hasUnprovenSpan || // Those writes follow a move in the other cells.
+		(lost.source != partitions[0].Cell && lost.source != partitions[len(partitions)-1].Cell)
 	time.Sleep(time.Second)
 	survivor, others := lost.stopFollower()
 	require.NoError(r.t, r.restoreBucket(target.instant))
@@ -302,7 +320,7 @@ func (r *modelRun) restoreDuringLossOfCell() {
 
 // settleRestore accepts the result of a restore to target, or else alternative, or else a report. It then requires
 // that the printed command finishes the restore, and that other operations wait for that.
-func (r *modelRun) settleRestore(target datedModel, alternative bucketModel) {
+func (r *modelRun) settleRestore(target datedModel, alternative bucketModel) (isReported bool) {
 	restored, printed := r.model.applyRestore(target.bucketModel), ""
 	time.Sleep(2 * time.Second) // The leaders report within that time.
 	r.WaitUntil("the bucket has one state, or a report", func(status *cellindexv1.RegionStatus) bool {
@@ -314,7 +332,7 @@ func (r *modelRun) settleRestore(target datedModel, alternative bucketModel) {
 		return assert.ObjectsAreEqual(restored, r.model) || assert.ObjectsAreEqual(alternative, r.model)
 	})
 	if printed == "" {
-		return
+		return false
 	}
 	r.logger.Info("finishing a reported restore")
 	instant, err := time.Parse(time.RFC3339Nano, printed)
@@ -324,4 +342,5 @@ func (r *modelRun) settleRestore(target datedModel, alternative bucketModel) {
 	require.ErrorContains(r.t, err, "unfinished restore")
 	require.NoError(r.t, r.restoreBucket(instant))
 	r.model = restored
+	return true
 }
