@@ -21,7 +21,7 @@ func (s *session) recordReadLatencyLocked(latency time.Duration, isInDebt bool) 
 	// The limit keeps the reads that need a hedge from postponing it.
 	s.client.readLatency.add(min(latency, 2*hedgeDelay))
 	// A prompt answer shows that the hedge has added to no overload.
-	if isInDebt && latency <= hedgeDelay {
+	if isInDebt && latency <= min(hedgeDelay, maxUndelayedLatency) {
 		repayment = hedgeCost
 	}
 	s.reads.hedgeDebt = max(s.reads.hedgeDebt-repayment, 0)

@@ -15,8 +15,8 @@ import (
 //
 //  1. A read goes to its preferred replica, unless another is much faster.
 //  2. Otherwise, and if it prefers none, a replica is drawn by its expected wait.
-//  3. A delayed follower gets it only if the leader is much slower. The leader's calls may be waiting
-//     for that follower, which is then just as slow as the leader, and which each read would slow further.
+//  3. A delayed follower gets it only if the leader is much slower, or is the bottleneck. Otherwise the leader's
+//     calls may be waiting for that follower, which is then just as slow, and which each read would slow further.
 //
 // See journal/replica-choice.md.
 
@@ -95,6 +95,9 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 	maxFollowerLatency := getMuchLowerLatency(leaderLatency)
 	if mayPreferFollower && isSpread {
 		maxFollowerLatency = max(maxFollowerLatency, maxUndelayedLatency)
+		if s.isLeaderTheBottleneckLocked() {
+			maxFollowerLatency = unlimitedLatency
+		}
 	} else if mayPreferFollower {
 		maxZoneLatency := min(slowFactor*leaderLatency+followerMargin, maxUndelayedLatency)
 		if inZone := s.findZoneReplicaLocked(leader, maxZoneLatency); inZone != nil {
@@ -105,6 +108,20 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 		return leader
 	}
 	return cmp.Or(s.drawReplicaLocked(c, maxFollowerLatency), leader)
+}
+
+// isLeaderTheBottleneckLocked reports whether the leader is short of CPU time, and depends on no single follower.
+func (s *session) isLeaderTheBottleneckLocked() bool {
+	if !s.isSaturatedLocked(s.search.leader.member) {
+		return false
+	}
+	answeringCount := 0
+	for _, m := range s.search.members {
+		if s.search.mayRead(m) && m.stream.SilentDuration() < s.client.latency.getSilenceTimeout() {
+			answeringCount++
+		}
+	}
+	return answeringCount > s.checks.voterCount/2+1
 }
 
 // drawReplicaLocked returns a replica that does not have the read c yet, or nil. The probability of each

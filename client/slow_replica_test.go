@@ -109,13 +109,29 @@ func TestClient_SendsFewReadsToTheFollowerThatItsLeaderWaitsFor(t *testing.T) {
 				nodes := region.cells[1].nodes
 				nodes[2].server.Stop()
 				region.updateState(func() {
-					nodes[0].hot, nodes[0].replyDelay, nodes[1].replyDelay = load.isHot, replyDelay, replyDelay
+					nodes[0].hot, nodes[0].saturated = load.isHot, load.isHot
+					nodes[0].replyDelay, nodes[1].replyDelay = replyDelay, replyDelay
 				})
 				measureOpenLoop(t, c, account, readCount, load.interval)
 				require.Less(t, nodes[1].takeReadCount(), readCount/20)
 			})
 		})
 	}
+}
+
+func TestClient_SpreadsReadsEvenlyOverReplicasThatAreAllSaturated(t *testing.T) {
+	const readCount = 1500
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		region.updateState(func() {
+			for _, node := range region.cells[1].nodes {
+				node.hot, node.saturated, node.replyDelay = true, true, 100*time.Millisecond
+			}
+		})
+		measureOpenLoop(t, c, account, readCount, 5*time.Millisecond)
+		require.InDelta(t, readCount*2/3, c.Stats().FollowerReads, readCount/10)
+		require.Less(t, c.Stats().Hedges, uint64(readCount/20))
+	})
 }
 
 func TestClient_KeepsTheHedgesOfACellWhileAnotherHasUsedItsOwn(t *testing.T) {
