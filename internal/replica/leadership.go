@@ -42,6 +42,8 @@ type leadership struct {
 	hasReplacedAllLogs bool
 	// mayBeSlow makes heartbeats ask the followers to measure their round trips.
 	mayBeSlow bool
+	// slowDiskTickCount counts the consecutive ticks at which the disk has read slowly.
+	slowDiskTickCount int
 	// skippedRaftTickCount counts the heartbeats since raft's last tick.
 	skippedRaftTickCount uint64
 

@@ -63,10 +63,10 @@ func TestLeaderWhoseDiskReadsSlowlyLeavesAndStaysAway(t *testing.T) {
 }
 
 // The reads wait as long as on a slow disk, but their queue would follow the leadership.
-func TestLeaderStaysOnAFastDiskThatItsLoadSaturates(t *testing.T) {
+func TestLeaderStaysOnAWorkingDiskThatItsLoadSaturates(t *testing.T) {
 	var meters diskMeters
 	runGroup(t, meters.newOptions(), func(t *testing.T, _ *group, leader *node) {
-		meters.saturateWhileLeading(t, 500, 160, leader)
+		meters.saturateWhileLeading(t, 120, 40, leader)
 		time.Sleep(10 * time.Second)
 		require.Zero(t, countSlowTransfers(leader))
 	})
@@ -79,6 +79,21 @@ func TestLeadershipTriesEachOfEquallySlowDisksOnce(t *testing.T) {
 		meters.saturateWhileLeading(t, 50, 16, nodes...)
 		time.Sleep(scheduling.SlowDiskLifetime - 10*time.Second)
 		require.EqualValues(t, len(nodes)-1, countSlowTransfers(nodes...))
+	})
+}
+
+// The calls of other cells have saturated every disk.
+func TestLeaderAwaitsItsVotersReportsBeforeItLeavesASlowDisk(t *testing.T) {
+	var meters diskMeters
+	runGroup(t, meters.newOptions(), func(t *testing.T, g *group, leader *node) {
+		for i := range meters {
+			meters[i].BeginRead()
+		}
+		for range 4 {
+			time.Sleep(3100 * time.Millisecond)
+			require.NoError(t, g.WaitForLeader().Replica().TransferLeadership(newContext(t), 0))
+		}
+		require.Zero(t, countSlowTransfers(append(g.ListOthers(leader), leader)...))
 	})
 }
 

@@ -13,10 +13,13 @@ const (
 	// maxSuccessorPenalty bounds what a voter's queue or its being a last resort adds to its call delay,
 	// so that neither keeps a leader which makes no progress.
 	maxSuccessorPenalty = 900 * time.Millisecond
-	// A saturated disk is slow from minSlowDiskDelay, which means 160 reads per second. A successor's delay must
-	// be lower by slowDiskFactor, because the rates of equal disks vary, and its caches are cold.
-	minSlowDiskDelay = 200 * time.Millisecond
+	// A saturated disk is slow from minSlowDiskDelay, which means 80 reads per second. Any working disk is faster,
+	// so a voter whose disk has not been saturated is probably better. A successor's delay must be lower by
+	// slowDiskFactor, because the rates of equal disks vary, and its caches are cold.
+	minSlowDiskDelay = 400 * time.Millisecond
 	slowDiskFactor   = 4
+	// slowDiskTickLimit lets the voters report first, to a new leader too, that their disks are as slow.
+	slowDiskTickLimit = 3 * heartbeatTicks
 )
 
 // transferPolicy decides whether a leader leaves without being asked to. One rule covers every transferCause:
@@ -162,6 +165,10 @@ func (p *transferPolicy) leaveIfSlowLocked(lead *leadership) {
 func (p *transferPolicy) leaveIfDiskReadsSlowlyLocked(lead *leadership) {
 	delay := p.speed.disk.GetCurrentDelay()
 	if delay < minSlowDiskDelay+p.delayAllowance {
+		lead.slowDiskTickCount = 0
+		return
+	}
+	if lead.slowDiskTickCount++; lead.slowDiskTickCount < slowDiskTickLimit {
 		return
 	}
 	isBetter := func(voter *peer) bool {
