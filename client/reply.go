@@ -111,7 +111,8 @@ func (c *call) learnRoute(routes *routeTable, reply *callpb.Reply, now time.Dura
 func (s *session) handleResultLocked(c *call, reply *callpb.Reply) {
 	failure := reply.Error
 	if isFinal(failure) {
-		s.throttle.recordAdmission(c.account, time.Duration(reply.QueueDelayMilliseconds)*time.Millisecond, s.now)
+		queueDelay := time.Duration(reply.QueueDelayMilliseconds) * time.Millisecond
+		s.throttle.recordAdmission(c.account, queueDelay, c.stateTime-c.startTime, s.now)
 		s.endAttemptLocked(c)
 		if failure == nil {
 			s.succeedLocked(c, reply.Response)

@@ -121,7 +121,12 @@ func (s *session) enqueueLocked(c *call) {
 }
 
 func (s *session) pushLocked(queue *callQueue, c *call) {
-	c.queue, c.queueHandle = queue, queue.Push(c.account, c)
+	if c.queue = queue; queue == s.queued && s.throttle.keepsTurn(c, s.now) {
+		// checkLimitsLocked takes the first call for the one that has waited longest.
+		c.queueHandle, c.stateTime = queue.PushFirst(c.account, c), c.startTime
+	} else {
+		c.queueHandle = queue.Push(c.account, c)
+	}
 	s.throttle.restoreLimit(c.account, s.now)
 }
 

@@ -22,6 +22,11 @@ const (
 	windowGrowthFactor = 0.5
 	drainedQueueDelay  = 50 * time.Millisecond
 	windowLifetime     = 30 * time.Second
+	// The window of a busy account also grows by catchUpFactor of itself per round trip and per second that its calls
+	// have waited in the client. A backlog that the cell cannot hold thus spreads evenly over the clients, whatever
+	// the number of refusals that each has met. An account is busy if its first refusal met minBusyCallCount calls.
+	catchUpFactor    = 0.2
+	minBusyCallCount = 64
 
 	// Each executed call adds 1 to the retry budget of its cell, and each retry of
 	// a refused call takes retryCost. A retry beyond the budget waits for overloadInterval.
@@ -41,7 +46,8 @@ type throttle struct {
 }
 
 type accountWindow struct {
-	size int
+	size   int
+	isBusy bool
 	// A refusal also pauses the account. resumeTime ends the latest pause. pauseDuration is the
 	// length of the next, which doubles while no call is executed.
 	resumeTime, pauseDuration time.Duration
@@ -102,18 +108,33 @@ func (t *throttle) hasQueueTimedOut(c *call, now time.Duration) bool {
 	return c.expiryTime-now < (c.expiryTime-c.startTime)/4 && t.isThrottled(c.account)
 }
 
+// keepsTurn reports whether c, which enters the queue, has been refused and still has half of its timeout. At the
+// end of the queue of a busy account, it would wait for the whole backlog again.
+func (t *throttle) keepsTurn(c *call, now time.Duration) bool {
+	if c.failure.GetReason() != cellindexv1.Error_OVERLOADED || c.expiryTime-now < now-c.startTime {
+		return false
+	}
+	window := t.windows[c.account]
+	return window != nil && window.isBusy
+}
+
 // isThrottled reports whether the cell has recently refused a call of account.
 func (t *throttle) isThrottled(account string) bool { return t.windows[account] != nil }
 
-// recordAdmission notes that the cell executed a call after it had queued it for queueDelay.
-func (t *throttle) recordAdmission(account string, queueDelay, now time.Duration) {
+// recordAdmission notes that the cell executed a call after it had queued it for queueDelay. Before that
+// attempt, the call had spent clientDelay.
+func (t *throttle) recordAdmission(account string, queueDelay, clientDelay, now time.Duration) {
 	t.retryBudget = min(t.retryBudget+1, maxRetryBudget)
 	window := t.windows[account]
 	if window == nil {
 		return
 	}
 	window.pauseDuration = backoffInterval
-	if queueDelay < drainedQueueDelay || rand.Float64()*math.Sqrt(float64(window.size)) < windowGrowthFactor {
+	growth := windowGrowthFactor / math.Sqrt(float64(window.size))
+	if window.isBusy {
+		growth += catchUpFactor * clientDelay.Seconds()
+	}
+	if queueDelay < drainedQueueDelay || rand.Float64() < growth {
 		window.size++
 		t.applyWindow(account, window, now)
 	}
@@ -124,6 +145,7 @@ func (t *throttle) recordRefusal(c *call, now time.Duration) {
 	window := t.windows[c.account]
 	if window == nil {
 		window = &accountWindow{size: maxAccountWindow, pauseDuration: backoffInterval}
+		window.isBusy = c.flow.ActiveCount() >= minBusyCallCount
 	} else if c.stateTime < window.resumeTime {
 		return // The attempt was sent before the latest reduction.
 	}

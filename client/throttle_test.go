@@ -102,7 +102,7 @@ func TestSession_GrowsWindowByQueueDelayAndNotByLatency(t *testing.T) {
 		s, window := newSession(nil, 1), &accountWindow{size: initialSize}
 		s.now, s.throttle.windows["account"] = time.Second, window
 		for range initialSize {
-			s.throttle.recordAdmission("account", queueDelay, s.now)
+			s.throttle.recordAdmission("account", queueDelay, 0, s.now)
 		}
 		return window.size
 	}

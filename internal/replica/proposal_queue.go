@@ -40,7 +40,7 @@ func (p *proposal) isBulk() bool { return len(p.commands) > 0 && isBulkCommand(p
 func (p *proposal) hasTables() bool { return len(p.effects.Tables()) > 0 }
 
 func (p *proposal) hasServedTables() bool {
-	return p.hasTables() && !(p.isBulk() && hasMark[UnservedCommand](p.commands[0]))
+	return p.hasTables() && !hasMark[UnservedCommand](p.commands[0])
 }
 
 func (q *proposalQueue) hasUnapplied(matches func(*proposal) bool) bool {

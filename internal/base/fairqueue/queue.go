@@ -95,6 +95,22 @@ func (q *Queue[T]) Ready() bool { return q.ready != nil }
 
 // Push appends item to the flow of key.
 func (q *Queue[T]) Push(key string, item T) Handle {
+	flow := q.ensureFlow(key)
+	q.lastHandle++
+	flow.items = append(flow.items, entry[T]{item: item, handle: q.lastHandle})
+	q.waitingCount++
+	q.updateFlow(flow)
+	return q.lastHandle
+}
+
+// PushFirst makes item the first that waits in the flow of key.
+func (q *Queue[T]) PushFirst(key string, item T) Handle {
+	flow := q.ensureFlow(key)
+	flow.activeCount++
+	return q.Return(flow, item)
+}
+
+func (q *Queue[T]) ensureFlow(key string) *Flow[T] {
 	flow := q.flows[key]
 	if flow == nil {
 		flow, q.recycled = q.recycled, nil
@@ -104,11 +120,7 @@ func (q *Queue[T]) Push(key string, item T) Handle {
 		flow.key, flow.limit, flow.skippedTurns = key, q.initialLimit, 0
 		q.flows[key] = flow
 	}
-	q.lastHandle++
-	flow.items = append(flow.items, entry[T]{item: item, handle: q.lastHandle})
-	q.waitingCount++
-	q.updateFlow(flow)
-	return q.lastHandle
+	return flow
 }
 
 // Return makes an active item of flow the first that waits in it.
