@@ -15,7 +15,7 @@ import (
 const (
 	// splitLoadFactor multiplies the saturation rate of the bucket's one cell.
 	splitLoadFactor  = 1.2
-	maxSplitDuration = 100 * time.Second
+	maxSplitDuration = 3 * time.Minute
 	// handoffPollInterval is the resolution of the time of the last handoff.
 	handoffPollInterval = 250 * time.Millisecond
 	// backlogDuration lets the calls that queued during the overload end.
