@@ -52,6 +52,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 | [exactly-once](exactly-once.md) | Retaining results for retries | |
 | [location-reuse](location-reuse.md) | Locations that a key uses more than once, and write IDs | |
 | [long-scans](long-scans.md) | Bounding the work that other accounts wait for | |
+| [method-costs](method-costs.md) | The audit of each method's cost, and the floods that check it | |
 | [location-owner](location-owner.md) | The data plane checks the generation and the owner of a location | |
 | [record-kinds](record-kinds.md) | One table of record kinds, bucket settings and room for attributes | |
 | [version-changes](version-changes.md) | One function through which every version changes, and its cost | |

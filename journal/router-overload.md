@@ -68,3 +68,17 @@ and the timers of refused calls 11%. A filter of HTTP/2 frames before gRPC could
 
 A closed loop of 8,192 callers without a backoff is worse than the open loop. Once their queue reaches 1 s, the limit falls to 100 ms, and each refusal returns at once as a new call.
 In two of three runs the router then served 2,570 and 1,378 calls/s; in the third it served 10,248 without a refusal.
+
+## A failed attempt: canceling the context of a refused call
+
+gRPC derives each call's context from one that a `stats.Handler` can supply for the connection. If that has an `AfterFunc` method, package `context` hands it
+the child's cancellation, which the header check can then call. That frees the timer and the memory of a refusal at once. A prototype with gRPC's health
+service on one core, 512 callers without TLS, three alternating runs:
+
+| Server CPU per call, µs | Plain | With the cancellation |
+|---|---|---|
+| Refused | 12.7, 13.5, 12.6 | 8.6, 8.6, 8.9 |
+| Accepted | 29.7, 24.6, 22.2 | 35.5, 30.6, 27.7 |
+
+Any `stats.Handler` makes gRPC build events for every call, so each accepted one pays 6 µs, which is 7% of a saturated router's 83. By calculation, r would fall
+from 0.25 to 0.19, and a threefold overload would leave 53% of a lower peak instead of 33%. It was not added to the router.

@@ -15,7 +15,7 @@ const (
 	// partTimeoutTicks is how long a leader waits for the next response to a part.
 	partTimeoutTicks = 20
 
-	// maxEntrySize bounds the buffer of a recipient. The largest entry of a valid request has about 80 MiB.
+	// maxEntrySize bounds the buffer of a recipient. The largest entry of a valid request has about 62 MiB.
 	maxEntrySize = 256 << 20
 )
 

@@ -150,3 +150,41 @@ func TestMoreLongHistoriesThanSearchesAllFinish(t *testing.T) {
 		require.True(t, delivered[i], "collector %d", i)
 	}
 }
+
+// fetchFirstRecord leaves a complete search of the first record's key.
+func (f *fixture) fetchFirstRecord() string {
+	for f.isOverdue = true; ; {
+		if page := f.executeRequest(&pb.FetchGarbageRequest{MaxRecords: 1}).GetFetchGarbage(); len(page.Records) > 0 {
+			require.Len(f.t, f.scope.Offers.historySearches, 1)
+			return string(page.Records[0].Location)
+		}
+	}
+}
+
+func TestHistorySearchEndsWithARestore(t *testing.T) {
+	f := newFixture(t)
+	f.enableVersioning()
+	f.deleteObject("k", f.putObject("k", "first"))
+	f.addLongHistory()
+	restoredID := f.putObject("k", "restored")
+	earlier := f.copyState()
+	f.deleteObject("k", restoredID)
+	require.Equal(t, "first", f.fetchFirstRecord())
+	require.Len(t, f.restoreFrom(earlier), 1)
+	require.Equal(t, []string{"first"}, f.listGarbageLocations())
+}
+
+func TestPageChecksTheRecordsThatFollowAHistorySearch(t *testing.T) {
+	f := newFixture(t)
+	f.enableVersioning()
+	for _, location := range []string{"first", "second"} {
+		f.deleteObject("k", f.putObject("k", location))
+	}
+	f.addLongHistory()
+	require.Equal(t, "first", f.fetchFirstRecord())
+	for _, location := range []string{"referenced", "third"} {
+		f.deleteObject("k", f.putObject("k", location))
+	}
+	f.putObject("k", "referenced")
+	require.Equal(t, []string{"first", "second", "third"}, f.listGarbageLocations())
+}

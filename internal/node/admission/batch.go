@@ -7,6 +7,10 @@ const (
 	// minBatchCost is a lower bound, because preemption inflates unitDuration under overload.
 	minBatchCost = 8
 
+	// A call ends with its batch. So once calls wait for the disk, those of accounts with and without a backlog
+	// do not share one. See journal/bugs/flood-delays-neighbors.md.
+	minSeparatedUnitDuration = time.Millisecond
+
 	// maxBatches bounds the concurrent disk reads of a node. A cell may have
 	// reservedBatches regardless, because a stalled cell can hold all the others.
 	maxBatches      = 32

@@ -72,3 +72,33 @@ func TestQueue_DelayedCellGetsLongerBatchesOfDiskReads(t *testing.T) {
 		require.Equal(t, maxCatchUpCost, cell.maxBatchSize)
 	})
 }
+
+// batchRecorder is a testCell that records the accounts of each batch.
+type batchRecorder struct {
+	*testCell
+	accountsByBatch []map[string]int
+}
+
+func (r *batchRecorder) Execute(calls []*testCall) {
+	accounts := map[string]int{}
+	for _, call := range calls {
+		accounts[call.ticket.Account]++
+	}
+	r.mutex.Lock()
+	r.accountsByBatch = append(r.accountsByBatch, accounts)
+	r.mutex.Unlock()
+	r.testCell.Execute(calls)
+}
+
+func TestQueue_CallSharesNoBatchOfDiskReadsWithABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cell := &batchRecorder{testCell: newTestCell(t)}
+		cell.executor, cell.callDuration, cell.unitDuration = cell, 2*time.Millisecond, 2*time.Millisecond
+		cell.Enqueue(newReads("flooding", 4*maxBatches*minBatchCost))
+		synctest.Wait()
+		cell.Enqueue(newReads("neighbor", 1))
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Contains(t, cell.accountsByBatch, map[string]int{"neighbor": 1})
+	})
+}

@@ -63,6 +63,8 @@ type Ticket[C any] struct {
 	write       writeState
 }
 
+func (t *Ticket[C]) hasBacklog() bool { return t.position > minRefusedBacklog }
+
 // describeBacklog returns what t finds in the queue of its account, which begins with oldest.
 func (t *Ticket[C]) describeBacklog(oldest *Ticket[C]) backlog {
 	return backlog{t.ArrivalTime.Sub(oldest.ArrivalTime), float64(t.position) / float64(oldest.position)}
@@ -313,13 +315,16 @@ func (q *Queue[C]) canRunLocked() bool {
 
 func (q *Queue[C]) canWriteLocked() bool { return q.writes.Ready() && q.gate.isOpen() }
 
-// popTicketLocked requires canRunLocked.
-func (q *Queue[C]) popTicketLocked() *Ticket[C] {
-	waiting := q.reads
+// selectNextQueueLocked and popTicketLocked require canRunLocked.
+func (q *Queue[C]) selectNextQueueLocked() *fairqueue.Queue[*Ticket[C]] {
 	if q.canWriteLocked() && (!q.wasWriteLast || !q.reads.Ready()) {
-		waiting = q.writes
+		return q.writes
 	}
-	ticket, flow := waiting.Pop()
+	return q.reads
+}
+
+func (q *Queue[C]) popTicketLocked() *Ticket[C] {
+	ticket, flow := q.selectNextQueueLocked().Pop()
 	ticket.flow, q.wasWriteLast = flow, ticket.IsWrite
 	return ticket
 }
@@ -329,7 +334,11 @@ func (q *Queue[C]) popTicketLocked() *Ticket[C] {
 func (q *Queue[C]) takeBatchLocked(
 	batch []C, costLimit int, now time.Time,
 ) (_ []C, cost int, queueDelay time.Duration) {
+	isSeparated, hasBacklog := q.unitDuration >= minSeparatedUnitDuration, false
 	for cost < costLimit && q.canRunLocked() {
+		if isSeparated && len(batch) > 0 && q.selectNextQueueLocked().PeekNext().hasBacklog() != hasBacklog {
+			break
+		}
 		ticket := q.popTicketLocked()
 		if now.After(q.getStartDeadlineLocked(ticket, now)) {
 			reason := errNoTimeToCommit
@@ -348,7 +357,7 @@ func (q *Queue[C]) takeBatchLocked(
 		q.activeSize += ticket.Size
 		cost += ticket.Cost
 		queueDelay = max(queueDelay, now.Sub(ticket.ArrivalTime))
-		batch = append(batch, ticket.Call)
+		batch, hasBacklog = append(batch, ticket.Call), ticket.hasBacklog()
 	}
 	return batch, cost, queueDelay
 }

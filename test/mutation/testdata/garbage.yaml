@@ -46,3 +46,9 @@ HistorySearchOutlastsAReordering:
   original: b.offers.removeSearches(b.routingKey, b.revision)
   replacement: ''
   tests: TestHistorySearchSeesANullVersionThatChangesItsSlot
+
+HistorySearchOutlastsARestore:
+  package: internal/cell/index
+  original: 'changes[0].cause == causeRestore || (last.cause'
+  replacement: '(last.cause'
+  tests: TestHistorySearchEndsWithARestore

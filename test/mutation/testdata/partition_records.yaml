@@ -177,7 +177,7 @@ PartitionWithVersionsIsClosed:
 AbandonedDeletionStaysClosed:
   package: internal/cell
   original: 'case isFirst && isAbandoned:'
-  replacement: 'case false:'
+  replacement: 'case isAbandoned && false:'
   tests: TestDeleteBucketRollsBackAfterACrashInItsFirstPhase
 
 RecordWithOtherBoundsIsUsed:

@@ -11,10 +11,10 @@ ExchangeOutlastsNoSlowCommit:
   test_package: internal/testing/simulation
   tests: TestSettingsOfASplitBucketChangeWhileACommitTakesOverASecond
 
-ExchangeWaitsForTheFormerCell:
+ExchangeAsksOnlyTheFormerCell:
   package: internal/cell/move
-  original: 'range [...]int{0, 1}'
-  replacement: 'range [...]int{0}'
+  original: if route.MoveDestination != routing.ControlCell { candidates
+  replacement: if false { candidates
   test_package: internal/testing/simulation
   tests: TestSettingsOfASplitBucketNeedNoFormerCell
 
