@@ -110,9 +110,9 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 	return cmp.Or(s.drawReplicaLocked(c, maxFollowerLatency), leader)
 }
 
-// isLeaderTheBottleneckLocked reports whether the leader is short of CPU time, and depends on no single follower.
+// isLeaderTheBottleneckLocked reports whether the leader is hot or saturated, and depends on no single follower.
 func (s *session) isLeaderTheBottleneckLocked() bool {
-	if !s.isSaturatedLocked(s.search.leader.member) {
+	if leader := s.search.leader.member; !leader.load.isHot(s.now) && !s.isSaturatedLocked(leader) {
 		return false
 	}
 	answeringCount := 0

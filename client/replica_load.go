@@ -80,8 +80,9 @@ func (l *replicaLoad) getLatency(defaultLatency, now time.Duration) time.Duratio
 	return l.latency
 }
 
-// estimateLatency returns how long a new read would take. An expired latency yields to meanLatency
-// only while no read is timed, so a replica that was slow is tried again with one read.
+// estimateLatency returns how long a new read would take. An expired latency is assumed to be low only
+// while no read is timed, so a replica that was slow is tried again with one read. meanLatency alone would not
+// do that, because it can be that of a slow leader.
 func (l *replicaLoad) estimateLatency(meanLatency, now time.Duration) time.Duration {
 	latency := l.latency
 	if l.expiryTime == 0 {
@@ -90,7 +91,7 @@ func (l *replicaLoad) estimateLatency(meanLatency, now time.Duration) time.Durat
 	if l.isTiming(now) {
 		return max(latency, now-l.timedSendTime)
 	}
-	return l.getLatency(min(latency, meanLatency), now)
+	return l.getLatency(min(latency, meanLatency, maxUndelayedLatency), now)
 }
 
 // estimateLatencyLocked also counts the silence of m's node, and the wait for the bandwidth of the leader's link.

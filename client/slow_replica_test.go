@@ -119,18 +119,40 @@ func TestClient_SendsFewReadsToTheFollowerThatItsLeaderWaitsFor(t *testing.T) {
 	}
 }
 
-func TestClient_SpreadsReadsEvenlyOverReplicasThatAreAllSaturated(t *testing.T) {
+func TestClient_SpreadsReadsEvenlyOverReplicasThatAreAllHot(t *testing.T) {
 	const readCount = 1500
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})
 		region.updateState(func() {
 			for _, node := range region.cells[1].nodes {
-				node.hot, node.saturated, node.replyDelay = true, true, 100*time.Millisecond
+				node.hot, node.replyDelay = true, 100*time.Millisecond
 			}
 		})
 		measureOpenLoop(t, c, account, readCount, 5*time.Millisecond)
 		require.InDelta(t, readCount*2/3, c.Stats().FollowerReads, readCount/10)
 		require.Less(t, c.Stats().Hedges, uint64(readCount/20))
+	})
+}
+
+// The leader's latency is the client's mean, so no read is hedged.
+func TestClient_ReturnsToItsFollowersWhileOnlyTheLeaderStaysSlow(t *testing.T) {
+	const readCount, interval = 1000, 20 * time.Millisecond
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		nodes := region.cells[1].nodes
+		setDelays := func(followerDelay time.Duration) {
+			region.updateState(func() {
+				nodes[0].replyDelay = time.Second
+				nodes[1].replyDelay, nodes[2].replyDelay = followerDelay, followerDelay
+			})
+		}
+		setDelays(time.Second)
+		measureOpenLoop(t, c, account, readCount, interval)
+		setDelays(time.Millisecond)
+		measureOpenLoop(t, c, account, int(maxLatencyLifetime/interval), interval)
+		nodes[0].takeReadCount()
+		measureOpenLoop(t, c, account, readCount, interval)
+		require.Less(t, nodes[0].takeReadCount(), readCount/10)
 	})
 }
 
