@@ -18,6 +18,9 @@ import (
 // maintenanceInterval separates the attempts of a maintenance. A closed state that lasts this long is suspect.
 const maintenanceInterval = time.Second
 
+// splitResumePeriod lets the control cell repeat the order of a split, before a new leader undoes its preparation.
+const splitResumePeriod = 3 * time.Second
+
 // run finishes what a crash, a recovery or a failed call has left undone in the partitions, until the term ends.
 func (p *Partitions) run() {
 	defer p.descriptions.waitUntilIdle()
@@ -119,7 +122,8 @@ func (p *Partitions) maintainPartition(start routing.Position) {
 		case status.NeedsExchange || isOverdue:
 			err = p.exchangeWithFirstPartition(start)
 		}
-		if status.HasTransfer {
+		mayBeResumed := status.SplitBoundary != "" && time.Since(p.termStartTime) < splitResumePeriod
+		if status.HasTransfer && !mayBeResumed {
 			err = errors.Join(err, p.finishTransfer(start))
 		}
 		mayRepeatAtOnce := err == nil && status != previous && status.ClosedRevision == 0

@@ -36,6 +36,8 @@ type Partitions struct {
 	confirmLeadership func(context.Context) error
 	baselines         *restoreBaselines
 
+	// termStartTime is when the leader began to serve.
+	termStartTime time.Time
 	// merging is the record of a proposed merge, whose clock applies to the mutations that are proposed behind it.
 	merging atomic.Pointer[ownership.Record]
 
@@ -60,7 +62,8 @@ type Partitions struct {
 
 func newPartitions(l *Leader) *Partitions {
 	p := &Partitions{
-		cell: l.cell, term: l.term, proposeEntry: l.proposeEntry, getOwnership: l.Ownership,
+		termStartTime: time.Now(),
+		cell:          l.cell, term: l.term, proposeEntry: l.proposeEntry, getOwnership: l.Ownership,
 		newWriteScope: l.newWriteScope, getReleasedTime: l.GetReleasedTime,
 		newReadScope: func(key routing.Key, record *ownership.Record) index.Scope {
 			return l.newScope(key, record, l.readClock())
@@ -160,8 +163,10 @@ func (p *Partitions) Split(ctx context.Context, boundary routing.Position, class
 		return err
 	}
 	defer p.releaseTransferSlot()
-	if err := p.transferGarbage(ctx, class, boundary, nil); err != nil {
-		return err
+	if !p.canResumeSplit(boundary) {
+		if err := p.transferGarbage(ctx, class, boundary, nil); err != nil {
+			return err
+		}
 	}
 	var split *index.Split
 	err := p.execute(ctx, boundary, func(transaction kv.Transaction, e *entry, scope index.Scope) error {
@@ -193,6 +198,17 @@ func (p *Partitions) Split(ctx context.Context, boundary routing.Position, class
 		}
 		return e.setState(transaction, next)
 	})
+}
+
+// canResumeSplit reports whether an earlier attempt, as of a former leader, has left its preparation at boundary.
+func (p *Partitions) canResumeSplit(boundary routing.Position) bool {
+	state, _ := p.getOwnership()
+	partition, isOwned := state.FindPartition(boundary)
+	if !isOwned {
+		return false
+	}
+	status, err := p.readStatus(partition.Span.Start())
+	return err == nil && status.SplitBoundary == boundary.ObjectKey
 }
 
 // Merge joins the two partitions that meet at boundary, unless one partition has both sides.

@@ -108,6 +108,16 @@ func TestReliefWork_EndsALastingOverloadSoon(t *testing.T) {
 	require.Less(t, result.duration, 30*time.Second)
 }
 
+func TestReliefWork_EndsAlthoughCallsFailNowAndThen(t *testing.T) {
+	getCallShare := func(elapsed time.Duration) float64 {
+		if elapsed%(6*time.Second) < 2*time.Second {
+			return 1.3
+		}
+		return 0.85
+	}
+	require.Less(t, nodeModel{class: ReliefWork, getCallShare: getCallShare}.run(t).duration, 4*time.Minute)
+}
+
 func TestReliefWork_AdvancesBesideCallersThatWaitForTheirReplies(t *testing.T) {
 	model := nodeModel{class: ReliefWork, getCallShare: newConstantShare(0), standingDelay: 300 * time.Millisecond}
 	require.Less(t, model.run(t).duration, time.Minute)

@@ -1,23 +1,31 @@
 package scheduling
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // See journal/bugs/split-near-saturation.md.
 const (
-	// The share of ReliefWork starts at initialReliefShare. With each sample it grows by fastShareStep up to an
-	// excess delay of smallReliefDelay, and by slowShareStep up to maxReliefDelay. Otherwise it shrinks by shareFactor.
+	// The share of ReliefWork starts at initialReliefShare. With each sample it grows by fastShareStep up to an excess
+	// delay of smallReliefDelay, and by slowShareStep up to maxReliefDelay. Each backlog beyond that halves it.
 	initialReliefShare = 0.1
-	minReliefShare     = 0.005
 	maxReliefShare     = 0.6
 	fastShareStep      = 0.02
 	slowShareStep      = 0.003
-	shareFactor        = 0.6
 	smallReliefDelay   = 25 * time.Millisecond
 	maxReliefDelay     = 200 * time.Millisecond
-	// Callers that wait for their replies keep a backlog at any share. While it fails no call, the
-	// lowest share therefore grows by standingShareFactor, up to maxStandingShare.
-	standingShareFactor = 1.01
-	maxStandingShare    = 0.3
+
+	// During a backlog the work has only minReliefShare. That doubles with each refusalDoublingTime for which calls
+	// have been refused beside the work, so it also ends on a node that hovers at its capacity. Callers that wait
+	// for their replies keep a backlog at any share, so it also doubles with each backlogDoublingTime in which the
+	// backlog has failed no call. Its limit is maxBacklogShare.
+	minReliefShare      = 0.005
+	maxBacklogShare     = 0.3
+	refusalDoublingTime = 15 * time.Second
+	backlogDoublingTime = 7 * time.Second
+	// Work that follows a pause of over maxWorkPause starts anew.
+	maxWorkPause = 30 * time.Second
 
 	// The calls are overloaded once minFailedFraction of them has failed for failurePeriod, in which the work
 	// has yielded. It then has urgentShare for urgentPeriod, after which it yields again.
@@ -44,8 +52,13 @@ func GetMoveClass(relievesLoad bool) WorkClass {
 // Invariant: only calls that keep failing while the work yields show an overload. Delays and refusals do not,
 // because they last for as long as the backlog of a single stall drains.
 type reliefController struct {
-	share, standingShare float64
-	failedFraction       float64
+	// share applies without a backlog, and backlogShare during one.
+	share, backlogShare float64
+	hasBacklog          bool
+	// The backlog has failed no call since backlogStartTime.
+	lastActiveTime, backlogStartTime time.Time
+	refusalDuration                  time.Duration
+	failedFraction                   float64
 	// failureStartTime is zero while the calls succeed, and urgentStartTime while the work yields to them.
 	failureStartTime, urgentStartTime time.Time
 }
@@ -61,17 +74,26 @@ type reliefSample struct {
 
 func (c *reliefController) addSample(sample reliefSample, now time.Time) {
 	c.followFailures(sample, now)
-	standingShare := max(c.standingShare, minReliefShare)
-	c.standingShare = minReliefShare
-	hasBacklog := sample.hasRefusals || sample.excessDelay > maxReliefDelay
-	switch {
-	case !c.failureStartTime.IsZero(), hasBacklog && !sample.isActive:
-		c.share = minReliefShare
-	case hasBacklog:
-		c.standingShare = min(standingShare*standingShareFactor, maxStandingShare)
-		c.share = max(c.share*shareFactor, c.standingShare)
-	case !sample.isActive:
-		c.share = initialReliefShare
+	if now.Sub(c.lastActiveTime) > maxWorkPause {
+		c.refusalDuration, c.share = 0, initialReliefShare
+	} else if sample.isActive && sample.hasRefusals {
+		c.refusalDuration += min(now.Sub(c.lastActiveTime), maxReliefPause)
+	}
+	hadBacklog, isFailing := c.hasBacklog, !c.failureStartTime.IsZero()
+	c.hasBacklog = isFailing || sample.hasRefusals || sample.excessDelay > maxReliefDelay
+	if !hadBacklog || isFailing || !sample.isActive {
+		c.backlogStartTime = now
+	}
+	doublingCount := max(c.refusalDuration.Seconds()/refusalDoublingTime.Seconds(),
+		now.Sub(c.backlogStartTime).Seconds()/backlogDoublingTime.Seconds())
+	c.backlogShare = min(minReliefShare*math.Exp2(doublingCount), maxBacklogShare)
+	if !sample.isActive {
+		return
+	}
+	switch c.lastActiveTime = now; {
+	case c.hasBacklog && !hadBacklog:
+		c.share /= 2
+	case c.hasBacklog:
 	case sample.excessDelay > smallReliefDelay:
 		c.share = min(c.share+slowShareStep, maxReliefShare)
 	default:
@@ -94,8 +116,12 @@ func (c *reliefController) followFailures(sample reliefSample, now time.Time) {
 func (c *reliefController) isUrgent() bool { return !c.urgentStartTime.IsZero() }
 
 func (c *reliefController) getShare() float64 {
-	if c.isUrgent() {
+	switch {
+	case c.isUrgent():
 		return urgentShare
+	case c.hasBacklog:
+		return c.backlogShare
+	default:
+		return max(c.share, c.backlogShare)
 	}
-	return c.share
 }

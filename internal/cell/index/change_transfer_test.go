@@ -80,6 +80,36 @@ func TestChangesThatFillSeveralChunksDuringASplitKeepTheirContent(t *testing.T) 
 	require.Equal(t, expected, actual)
 }
 
+func TestRepeatedSplitKeepsTheProgressOfItsTransfer(t *testing.T) {
+	f := newFeedFixture(t)
+	putObjects := func(location string) {
+		for _, key := range []string{"a", "z"} {
+			f.executeRequest(&pb.PutObjectRequest{Key: key, Location: []byte(location)})
+		}
+		f.getObject("a", "")
+	}
+	putObjects("first")
+	putObjects("second")
+	split, err := f.beginSplit("m")
+	require.NoError(t, err)
+	for isLast := false; !isLast; {
+		step := f.planTransfer("a", split)
+		f.applyTransfer(step)
+		isLast = step.IsLast
+	}
+	putObjects("third")
+
+	_, err = f.beginSplit("n")
+	require.ErrorIs(t, err, pb.Error_UNAVAILABLE)
+	split, err = f.beginSplit("m")
+	require.NoError(t, err)
+	putObjects("fourth")
+	require.Zero(t, f.planTransfer("a", split).WriteSize)
+	require.NoError(t, f.countRecords(split))
+	require.NoError(t, f.finishSplit(split))
+	f.requireExactRecords()
+}
+
 func TestTrimDuringASplitAccountsForChunksThatMoveAfterItsPlan(t *testing.T) {
 	for stepCount := range 4 {
 		f := newFeedFixture(t)

@@ -111,6 +111,8 @@ type PartitionStatus struct {
 	NeedsRepair bool
 	// HasTransfer means that PlanGarbageTransfer has work.
 	HasTransfer bool
+	// SplitBoundary is set if that transfer prepares a split, which BeginSplit can resume.
+	SplitBoundary string
 	// NeedsExchange means that its peerpb.BucketState may differ from that of other partitions.
 	NeedsExchange bool
 	// ClosedRevision is the revision of a closed state that no recovery has left unconfirmed, or 0.
@@ -127,6 +129,9 @@ func ReadPartitionStatus(view kv.Reader, scope Scope) (PartitionStatus, error) {
 	status := PartitionStatus{
 		HasTransfer:   bucket.transfer != nil,
 		NeedsExchange: bucket.isUnpublished || bucket.isUnconfirmed(scope.HistoryID) || bucket.lacksRevision(),
+	}
+	if bucket.isDividing() {
+		status.SplitBoundary = bucket.transfer.boundary
 	}
 	if bucket.isClosed && !bucket.isUnconfirmed(scope.HistoryID) {
 		status.ClosedRevision = uint64(bucket.stateRevision)

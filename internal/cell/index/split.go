@@ -19,7 +19,8 @@ var finalTransferLimits = MigrationLimits{WriteCount: 4096, WriteSize: 2 << 20, 
 //  3. PlanGarbageTransfer and Evaluator.ApplyGarbageTransfer repeat until a step is the last.
 //  4. Evaluator.FinishSplit writes both records, in the log entry that divides the span.
 //
-// After a failure, the steps of a PlanGarbageTransfer without the Split undo it.
+// After a failure, the steps of a PlanGarbageTransfer without the Split undo it. Until the first of those, a
+// repetition of all steps keeps the progress of the transfer.
 type Split struct {
 	lower, upper routing.Span
 	// id is that of the garbageTransfer.
@@ -45,12 +46,17 @@ func (e *Evaluator) BeginSplit(transaction kv.Transaction, scope Scope, boundary
 	if err != nil {
 		return nil, err
 	}
+	split := &Split{lower: partition, upper: partition, lastChange: bucket.feed.last}
+	split.lower.EndKey, split.upper.StartKey = boundary, boundary
+	if bucket.isDividing() && bucket.transfer.boundary == boundary {
+		split.id = bucket.transfer.id
+		return split, bucket.checkIsDivisible(scope)
+	}
 	if err := cmp.Or(bucket.checkNoTransfer(), bucket.checkIsDivisible(scope)); err != nil {
 		return nil, err
 	}
 	bucket.setScope(scope)
-	split := &Split{lower: partition, upper: partition, id: bucket.allocateSequence(), lastChange: bucket.feed.last}
-	split.lower.EndKey, split.upper.StartKey = boundary, boundary
+	split.id = bucket.allocateSequence()
 	if !bucket.hasBeenSplit {
 		bucket.hasBeenSplit, bucket.stateRevision = true, split.id
 	}
