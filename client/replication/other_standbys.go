@@ -30,13 +30,8 @@ func (r *replicator) findHeldGarbage(ctx context.Context, marks partitionMarks) 
 	if err != nil || len(destination.Holds) == 0 {
 		return holdResult{}, err
 	}
-	// The source's own hold covers a standby of both buckets, as after a cutover.
-	request := &cellindexv1.HoldGarbageRequest{BucketId: r.destinationID}
-	for _, standby := range r.sourceHolds {
-		if !slices.Contains(r.onwardHolds, standby) {
-			request.IgnoredStandbys = append(request.IgnoredStandbys, standby)
-		}
-	}
+	// A cutover leaves a hold in both buckets for a standby that follows only one.
+	request := &cellindexv1.HoldGarbageRequest{BucketId: r.destinationID, IgnoredStandbys: r.sourceHolds}
 	return r.sendHold(ctx, r.Destination, request, marks)
 }
 
@@ -74,7 +69,7 @@ func (r *replicator) passHolds(ctx context.Context) error {
 		if standby == r.nameDestination() || slices.Contains(r.destinationHolds, standby) {
 			continue
 		}
-		request := &cellindexv1.HoldGarbageRequest{BucketId: r.destinationID, Standby: standby}
+		request := &cellindexv1.HoldGarbageRequest{BucketId: r.destinationID, Standby: standby, IsPassedOn: true}
 		if _, err := r.sendHold(ctx, r.Destination, request, nil); err != nil {
 			return fmt.Errorf("pass the hold of %s to the destination: %w", standby, err)
 		}
@@ -91,14 +86,18 @@ func (r *replicator) holdForOnwardStandbys(ctx context.Context) error {
 	}
 	r.onwardMarks = result.marks
 	for _, standby := range result.earlierHolds {
-		if standby == r.nameSource() || slices.Contains(r.sourceHolds, standby) {
+		if standby == r.nameSource() {
 			continue
 		}
-		request := &cellindexv1.HoldGarbageRequest{BucketId: r.checkpoint.SourceBucketID, Standby: standby}
+		request := &cellindexv1.HoldGarbageRequest{
+			BucketId: r.checkpoint.SourceBucketID, Standby: standby, IsPassedOn: true,
+		}
 		if _, err := r.sendHold(ctx, r.Source, request, nil); err != nil {
 			return fmt.Errorf("hold the garbage of the source for %s: %w", standby, err)
 		}
-		r.onwardHolds = append(r.onwardHolds, standby)
+		if !slices.Contains(r.sourceHolds, standby) {
+			r.onwardHolds = append(r.onwardHolds, standby)
+		}
 	}
 	return nil
 }

@@ -19,7 +19,10 @@ because an attempt needed the source. A running follower now claims the standby 
 - "Confirm when B has no held garbage" never holds under a steady load, and a mark in memory never gets confirmed by single
   runs. So the checkpoint stores one pending pair of marks, by the hash of each partition's first key.
 - After a cutover from A to B, A kept the hold of a third standby that then followed B. That stopped B's garbage for ever through
-  the replication back to A. A hold in the destination is now ignored if the source has one with its name.
+  the replication back to A. A hold in the destination was then ignored if the source had one with its name.
+- That was wrong too, as a tester's random sequence of commands showed: a standby that had moved from the owner to a lagging standby
+  referenced locations which its earlier hold had passed. A hold is now ignored only while it is inactive: from a demotion or its
+  creation by a cutover, until its own replicator calls. `TestEarlierHoldInTheOwnerDoesNotReplaceThatOfAChain` shows it.
 
 **Cost.** One more read of the destination for each advance of a hold. In a chain: one more write per partition of B, and up to
 90 bytes per partition in the checkpoint. A stopped C stops A's garbage, and `status` reports that in both regions.

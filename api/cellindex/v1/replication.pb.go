@@ -619,10 +619,13 @@ type HoldGarbageRequest struct {
 	ReplicatedMark uint64 `protobuf:"varint,8,opt,name=replicated_mark,json=replicatedMark,proto3" json:"replicated_mark,omitempty"`
 	// Ends the hold, also in a deleted bucket. The standby must never be promoted afterwards.
 	Release bool `protobuf:"varint,9,opt,name=release,proto3" json:"release,omitempty"`
-	// Up to 16 standbys whose holds do not count for has_held_garbage.
+	// Up to 16 standbys whose holds do not count for has_held_garbage while they are inactive. A hold is inactive from
+	// the bucket's demotion, or its creation with is_passed_on, until the next call of its own replicator.
 	IgnoredStandbys []string `protobuf:"bytes,10,rep,name=ignored_standbys,json=ignoredStandbys,proto3" json:"ignored_standbys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The caller is a cutover, and not the standby's replicator. The hold then covers all garbage, also if it exists.
+	IsPassedOn    bool `protobuf:"varint,11,opt,name=is_passed_on,json=isPassedOn,proto3" json:"is_passed_on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldGarbageRequest) Reset() {
@@ -730,6 +733,13 @@ func (x *HoldGarbageRequest) GetIgnoredStandbys() []string {
 		return x.IgnoredStandbys
 	}
 	return nil
+}
+
+func (x *HoldGarbageRequest) GetIsPassedOn() bool {
+	if x != nil {
+		return x.IsPassedOn
+	}
+	return false
 }
 
 type HoldGarbageResponse struct {
@@ -875,7 +885,7 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\x05holds\x18\b \x03(\tR\x05holds\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\t \x01(\x06R\thistoryIdB\v\n" +
-	"\t_revision\"\xe4\x02\n" +
+	"\t_revision\"\x86\x03\n" +
 	"\x12HoldGarbageRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -890,7 +900,9 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\x0freplicated_mark\x18\b \x01(\x04R\x0ereplicatedMark\x12\x18\n" +
 	"\arelease\x18\t \x01(\bR\arelease\x12)\n" +
 	"\x10ignored_standbys\x18\n" +
-	" \x03(\tR\x0fignoredStandbys\"\xae\x01\n" +
+	" \x03(\tR\x0fignoredStandbys\x12 \n" +
+	"\fis_passed_on\x18\v \x01(\bR\n" +
+	"isPassedOn\"\xae\x01\n" +
 	"\x13HoldGarbageResponse\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x04R\x04mark\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\tR\x06endKey\x12#\n" +

@@ -182,6 +182,7 @@ func (m *HoldGarbageRequest) CloneVT() *HoldGarbageRequest {
 	r.Standby = m.Standby
 	r.ReplicatedMark = m.ReplicatedMark
 	r.Release = m.Release
+	r.IsPassedOn = m.IsPassedOn
 	if rhs := m.IgnoredStandbys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -489,6 +490,9 @@ func (this *HoldGarbageRequest) EqualVT(that *HoldGarbageRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsPassedOn != that.IsPassedOn {
+		return false
 	}
 	if this.HistoryId != that.HistoryId {
 		return false
@@ -1092,6 +1096,16 @@ func (m *HoldGarbageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
+	if m.IsPassedOn {
+		i--
+		if m.IsPassedOn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.IgnoredStandbys) > 0 {
 		for iNdEx := len(m.IgnoredStandbys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.IgnoredStandbys[iNdEx])
@@ -1488,6 +1502,9 @@ func (m *HoldGarbageRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsPassedOn {
+		n += 2
 	}
 	if m.HistoryId != 0 {
 		n += 10
@@ -3154,6 +3171,26 @@ func (m *HoldGarbageRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IgnoredStandbys = append(m.IgnoredStandbys, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPassedOn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPassedOn = bool(v != 0)
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)

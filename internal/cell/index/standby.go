@@ -94,6 +94,9 @@ func (r *bucketRecord) copyStandby(next *cellindexv1.BucketStandby) {
 		(!r.isStandby() || r.withholdsGarbage || findStandbyHold(r.standbyHolds.decode(), next.Source) >= 0) {
 		r.lastDisownedChunk = r.lastSequence
 	}
+	if next != nil && !r.isStandby() {
+		r.standbyHolds = r.standbyHolds.deactivateHolds()
+	}
 	r.standbyWriterID = next.GetWriterId()
 	r.withholdsGarbage = next.GetEarlierGarbage() == cellindexv1.BucketStandby_WITHHOLD
 	if next != nil && !r.withholdsGarbage { // The new owner has every change, or the garbage is dropped.

@@ -33,6 +33,14 @@ type standbyHold struct {
 	// historyMark is the first mark of the hold in historyID, the history of its last call, or endOfChunks.
 	historyID   uint64
 	historyMark sequence
+	// isInactive means that the standby has copied nothing from the bucket in its present role.
+	isInactive bool
+}
+
+// isIgnored takes the standbys that have a hold in the bucket's own source. That hold does not cover what an active
+// standby has copied from this bucket, which can lag behind it.
+func (h standbyHold) isIgnored(ignoredStandbys []string) bool {
+	return h.isInactive && slices.Contains(ignoredStandbys, h.standby)
 }
 
 // standbyHolds is a list of encoded holds, which a write of an object need not decode.
@@ -42,6 +50,7 @@ func (h standbyHolds) decode() (holds []standbyHold) {
 	for d := (decoder{remaining: h}); d.hasMore() && !d.failed; {
 		holds = append(holds, standbyHold{
 			d.readString(), d.readSequence(), time.Duration(d.readInteger()), d.readUnsigned(), d.readSequence(),
+			d.readByte() != 0,
 		})
 	}
 	return holds
@@ -51,6 +60,7 @@ func encodeStandbyHolds(holds []standbyHold) (encoded standbyHolds) {
 	for _, hold := range holds {
 		encoded = appendInteger(appendInteger(appendField(encoded, hold.standby), hold.sequence), hold.advanceTime)
 		encoded = appendInteger(appendInteger(encoded, hold.historyID), hold.historyMark)
+		encoded = append(encoded, selectFlag(hold.isInactive, 1))
 	}
 	return encoded
 }
@@ -71,6 +81,14 @@ func (h standbyHolds) removeHold(standby string) standbyHolds {
 	return encodeStandbyHolds(slices.DeleteFunc(h.decode(), isNamed))
 }
 
+func (h standbyHolds) deactivateHolds() standbyHolds {
+	holds := h.decode()
+	for i := range holds {
+		holds[i].isInactive = true
+	}
+	return encodeStandbyHolds(holds)
+}
+
 // mergeHolds returns those of a merged partition, whose elapsedTime can be below that of one side.
 func (h standbyHolds) mergeHolds(other standbyHolds, elapsedTime time.Duration) (merged []standbyHold) {
 	for _, hold := range append(h.decode(), other.decode()...) {
@@ -80,6 +98,7 @@ func (h standbyHolds) mergeHolds(other standbyHolds, elapsedTime time.Duration) 
 		}
 		merged[index].sequence = min(merged[index].sequence, hold.sequence)
 		merged[index].advanceTime = min(merged[index].advanceTime, hold.advanceTime, elapsedTime)
+		merged[index].isInactive = merged[index].isInactive && hold.isInactive
 		merged[index].historyMark = max(merged[index].historyMark, hold.historyMark)
 		if merged[index].historyID != hold.historyID {
 			merged[index].historyMark = endOfChunks
@@ -110,7 +129,7 @@ func (h standbyHolds) findStoppedStandby(end time.Duration) string {
 func (r *bucketRecord) findLastReplicatedChunk(ignoredStandbys ...string) sequence {
 	last := endOfChunks
 	for _, hold := range r.standbyHolds.decode() {
-		if !slices.Contains(ignoredStandbys, hold.standby) {
+		if !hold.isIgnored(ignoredStandbys) {
 			last = min(last, hold.sequence)
 		}
 	}
@@ -135,8 +154,7 @@ func (b *bucketWriter) adoptHolds(standbys []string) {
 // holdsLostWrites reports whether a standby can have a write that the history with historyID lacks.
 func (r *bucketRecord) holdsLostWrites(historyID uint64, ignoredStandbys ...string) bool {
 	return historyID != 0 && slices.ContainsFunc(r.standbyHolds.decode(), func(hold standbyHold) bool {
-		return (hold.historyID != historyID || hold.sequence < hold.historyMark) &&
-			!slices.Contains(ignoredStandbys, hold.standby)
+		return (hold.historyID != historyID || hold.sequence < hold.historyMark) && !hold.isIgnored(ignoredStandbys)
 	})
 }
 
@@ -202,8 +220,12 @@ func (b *bucketWriter) holdGarbage(request *cellindexv1.HoldGarbageRequest) (*ce
 	}
 	if index < 0 {
 		index, holds = len(holds), append(holds, b.newHold(request.Standby))
+		holds[index].isInactive = true
 	}
 	hold := &holds[index]
+	if hold.isInactive = hold.isInactive && request.IsPassedOn; request.IsPassedOn {
+		hold.sequence = 0
+	}
 	// A mark of a lost history can be above the sequences of later garbage.
 	isInHistory := hold.historyID == b.historyID && hold.historyMark != endOfChunks
 	if isMarkValid && isInHistory && mark > hold.sequence {

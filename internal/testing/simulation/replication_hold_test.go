@@ -245,3 +245,18 @@ func TestStandbyCopiesANullVersionThatGetsAnotherTime(t *testing.T) {
 		}
 	})
 }
+
+func TestEarlierHoldInTheOwnerDoesNotReplaceThatOfAChain(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		onward := p.startChain()
+		direct := p
+		direct.Destination, direct.Overwrite, onward.Overwrite = onward.Destination, true, true
+		p.putLocation("k", "second")
+		direct.catchUp()
+		onward.catchUp() // The third region has "first" again.
+		p.catchUp()
+		require.Empty(t, p.collectSourceGarbage())
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		require.Empty(t, p.collectSourceGarbage())
+	})
+}

@@ -82,3 +82,10 @@ LatePutVersionRevivesADeletion:
   original: 'if !isSuperseded && put.isDeleted(receipt) {'
   replacement: 'if false {'
   tests: TestRepeatedPutVersionRevivesNoRemovedVersion
+
+ActiveHoldOfAChainIsIgnored:
+  package: internal/cell/index
+  original: 'return h.isInactive && slices.Contains('
+  replacement: 'return slices.Contains('
+  test_package: internal/testing/simulation
+  tests: TestEarlierHoldInTheOwnerDoesNotReplaceThatOfAChain
