@@ -1,5 +1,7 @@
 # A split failed calls that its cell carried
 
+> **Superseded in part:** the detection of an overload, by [split-near-saturation](bugs/split-near-saturation.md).
+
 **Problem.** An automatic split failed up to 80,000 calls at 65 to 75% of its cell's saturation rate, and [a lower share did not help](split-relief.md#yielding-first-did-not-help).
 
 The runs use `near-capacity -nodes 6 -cells 4 -objects 10000 -saturation-rate 1000`, with the events `automatic-split`, `automatic-move`, `no-split`, `split` and `ramp`.

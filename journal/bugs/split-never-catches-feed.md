@@ -16,7 +16,7 @@ to over 1 GiB in 40 s.
 | A trim had the share of a move, although the writes set the rate that it needs | Its share grows with the excess. From 1.5 times the limit it is not paced |
 | A tmpfs refuses `RWF_NOWAIT`, so each block of a scan was a blocking read. That gives up the processor, and a saturated node returns it late: a trim got 6% of the core | A file in a tmpfs is read like one in the page cache |
 
-No encoding changed. Only the leader that began a split can finish it, and any other joins the two streams, whatever they hold.
+No encoding changed. A leader of the previous release does not finish another's split, and joins the two streams, whatever they hold.
 
 ## Measurements
 
