@@ -22,5 +22,5 @@ an earlier incarnation, whose last entries can be those of a discarded majority.
 
 **Cost.** Only a restore with a lost span reads more. It can now need `--accept-freed-locations`, where it served the span empty.
 
-**Tests.** `TestRegionRestoreTakesTheSpanOfAnUnmappedCellFromItsFormerOwner` and `TestRegionRestoreTakesAMovedBucketFromItsFormerOwner`. `TestRegionRestoreAcceptsTheLossOfTheOnlyCopyInAnUnmappedCell` now
-damages the earlier snapshots, so that it still has no copy.
+**Tests.** `TestRegionRestoreTakesTheSpanOfAnUnmappedCellFromItsFormerOwner` and `TestRegionRestoreTakesAMovedBucketFromItsFormerOwner`. `TestRegionRestoreAcceptsTheLossOfTheOnlyCopyInAnUnmappedCell` and
+`TestRegionRestoreNamesTheLossOfAnOwnerOfWhichTheStoreHasNothing` now damage the earlier snapshots, so that they still have no copy.

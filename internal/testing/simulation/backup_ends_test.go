@@ -8,22 +8,24 @@ import (
 )
 
 func TestOneWrongClockNeitherShortensNorLengthensABackup(t *testing.T) {
-	t.Parallel()
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
-		Run(t, separateCells, func(t *testing.T, region *Region) {
-			p := startRestoreProbe(region, 24*time.Hour)
-			region.WaitForVoters(p.source)[0].StepClock(step)
-			time.Sleep(20 * time.Second)
-			p.requireVerifiedBackup()
+		t.Run(step.String(), func(t *testing.T) {
+			t.Parallel()
+			Run(t, separateCells, func(t *testing.T, region *Region) {
+				p := startRestoreProbe(region, 24*time.Hour)
+				region.WaitForVoters(p.source)[0].StepClock(step)
+				time.Sleep(10 * time.Second)
+				p.requireVerifiedBackup()
 
-			p.applyToVoters(p.source, (*Machine).RefuseUploads)
-			time.Sleep(time.Minute)
-			p.wipeRegion()
-			p.refuseUploadsOf(func(*Machine) bool { return false })
-			p.pool = p.newPool(p.newEndpoint("operator"))
-			err := p.initializeFromBackup(p.newRestoreRegionRequest(p.store))
-			require.ErrorContains(t, err, p.source.String()+" loses any writes after")
-			require.NotContains(t, err.Error(), p.destination.String()+" loses")
+				p.applyToVoters(p.source, (*Machine).RefuseUploads)
+				time.Sleep(30 * time.Second)
+				p.wipeRegion()
+				p.refuseUploadsOf(func(*Machine) bool { return false })
+				p.pool = p.newPool(p.newEndpoint("operator"))
+				err := p.initializeFromBackup(p.newRestoreRegionRequest(p.store))
+				require.ErrorContains(t, err, p.source.String()+" loses any writes after")
+				require.NotContains(t, err.Error(), p.destination.String()+" loses")
+			})
 		})
 	}
 }

@@ -63,6 +63,14 @@ func (p restoreProbe) loseUnmappedDestination(
 	return p.newRestoreRegionRequest(p.store)
 }
 
+// damageEarlierCopies leaves only the last snapshot of the source, which follows the move.
+func (p restoreProbe) damageEarlierCopies() {
+	snapshots := p.listBlobs(p.source.String(), "snapshots", "*")
+	for _, earlier := range snapshots[:len(snapshots)-1] {
+		require.NoError(p.t, filedamage.FlipBit(earlier))
+	}
+}
+
 // initializeWithNamedLosses accepts in request the losses that the refusals name.
 func (p restoreProbe) initializeWithNamedLosses(request *cellindexv1.InitializeRegionRequest) error {
 	for {
@@ -92,10 +100,7 @@ func TestRegionRestoreAcceptsTheLossOfTheOnlyCopyInAnUnmappedCell(t *testing.T) 
 	Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
 		p := startRestoreProbe(region, restoreWindow)
 		request := p.loseUnmappedDestination(false, "snapshots")
-		snapshots := p.listBlobs(p.source.String(), "snapshots", "*")
-		for _, earlier := range snapshots[:len(snapshots)-1] { // They have a copy.
-			require.NoError(t, filedamage.FlipBit(earlier))
-		}
+		p.damageEarlierCopies()
 		require.NoError(t, p.initializeWithNamedLosses(request))
 		require.Contains(t, request.AcceptedLosses, "cell-002:0")
 	})
@@ -152,6 +157,7 @@ func TestRegionRestoreNamesTheLossOfAnOwnerOfWhichTheStoreHasNothing(t *testing.
 	Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
 		p := startRestoreProbe(region, restoreWindow)
 		request := p.loseUnmappedDestination(false, "snapshots", "marks")
+		p.damageEarlierCopies()
 		require.NoError(t, p.initializeWithNamedLosses(request))
 		require.Contains(t, request.AcceptedLosses, "cell-002:0")
 		p.reconnect()
