@@ -29,3 +29,5 @@ time or leak bytes, but frees none. A chunk whose date passes before a collector
 
 **Tests:** `bucket_fields_test.go` and `merge_record_test.go` in `internal/cell/index`, and
 `TestMergeWithARecoveredPartitionKeepsTheLaterTimesRestorable`.
+
+A [later fix](many-merges.md) has moved long lists of ranges to a row.

@@ -23,3 +23,5 @@ merges can get `CHANGES_LOST` without a loss. None misses a change.
 
 **Tests.** `TestExpiryAfterAMergeEndsNoCursorThatHasPassedTheChange`, `TestCursorSurvivesMergesOfHistoriesButNoRecovery`,
 `TestReaderOfASpanSurvivesTheMergeOfHistoriesWithoutAFeed` and `TestCursorSurvivesTheMergeOfARecoveredPartition` failed before.
+
+A [later fix](many-merges.md) has moved long lists of ranges to a row.

@@ -104,7 +104,7 @@ func TestEveryLocalFieldHasARuleForAMerge(t *testing.T) {
 	const settled = "checkIsMergeable or the revisions exclude it"
 	rules := map[string]string{
 		"end":                 "that of the upper side",
-		"feed":                "feedState.addUpper keeps the floor of each side",
+		"feed":                "addUpperFeed keeps the floor of each side",
 		"delivered":           perKeyRange,
 		"lastDisownedChunk":   perKeyRange,
 		"standbyHolds":        "the lower sequence of each standby",

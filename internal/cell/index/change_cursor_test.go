@@ -1,10 +1,10 @@
 package index
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +13,6 @@ import (
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func (f *splitFixture) trimAllChanges(key string) { f.applyTrim(f.planTrim(key, time.Hour, 0)) }
@@ -23,7 +22,7 @@ func (f *splitFixture) requireFloorCount(expected int) {
 	cell, _ := f.findPartition("")
 	cell.evaluator.Flush(cell.store)
 	require.NoError(f.t, bucket.loadRecord(cell.store, testBucketKey.Start()))
-	floors, err := bucket.feed.decodeFloors()
+	floors, err := bucket.readFloors()
 	require.NoError(f.t, err)
 	require.Len(f.t, floors.ranges, expected)
 }
@@ -156,20 +155,59 @@ func TestReaderOfASpanSurvivesTheMergeOfHistoriesWithoutAFeed(t *testing.T) {
 	reader.requireChanges("")
 }
 
-func TestMergesOfManyPartitionsKeepTheRecordSmall(t *testing.T) {
-	f := newFeedFixture(t)
-	for i := range 2 * maxFloorCount {
-		f.splitAt(fmt.Sprintf("%02d", i))
-	}
-	f.spans[0].skippedTime = time.Hour
-	f.putKeys("!")
-	running, stopped := startReader(f.newBucketReader()), startReader(f.newBucketReader())
-	f.mergeAll()
-	f.requireFloorCount(maxFloorCount)
-	running.requireChanges("")
+func TestStoppedReaderSurvivesMergesOfManyPartitions(t *testing.T) {
+	const boundaryCount = 5 * maxInlineEntryCount
+	for _, hasRecoveries := range []bool{false, true} {
+		f := newFeedFixture(t)
+		f.spans[0].Span = routing.SingleKeySpan(testBucketKey)
+		for i := range boundaryCount {
+			f.splitAt(fmt.Sprintf("%02d", i))
+		}
+		for i := 0; hasRecoveries && i < boundaryCount; i += 3 {
+			f.recoverPartition(i, uint64(1000+i))
+		}
+		behind := startReader(f.newBucketReader())
+		f.spans[0].skippedTime = time.Hour
+		f.putKeys("!")
+		running, stopped := startReader(f.newBucketReader()), startReader(f.newBucketReader())
+		f.mergeAll()
+		f.requireFloorCount(boundaryCount + 1)
+		require.Len(t, f.readRecord("").feed.encodedFloors, 1)
+		running.requireChanges("")
 
-	f.trimAllChanges("")
-	running.requireChanges("")
-	_, err := stopped.tryCatchUp()
-	knownissue.ExpectFailure(t, "many-merges-end-cursor", errors.Is(err, pb.Error_CHANGES_LOST))
+		f.trimAllChanges("")
+		f.splitAt("20x")
+		f.mergeAll()
+		f.putKeys("05", "35")
+		require.Len(t, running.catchUp(), 2)
+		require.Len(t, stopped.catchUp(), 2)
+		behind.requireFailure(pb.Error_CHANGES_LOST)
+
+		f.trimAllChanges("")
+		f.requireFloorCount(1)
+		f.requireNoOverflowRow(changeFloorsRow)
+	}
+}
+
+func (f *splitFixture) requireNoOverflowRow(id overflowRowID) {
+	for _, cell := range f.cells {
+		for _, rows := range cell.readRecords() {
+			for key := range rows {
+				require.False(f.t, strings.HasSuffix(key, overflowLayout.prefix+string(id)), "key %x", key)
+			}
+		}
+	}
+}
+
+func TestMergesAtProtocolVersion5KeepTheFloorsInTheRecord(t *testing.T) {
+	f := newFeedFixture(t)
+	f.scope.ProtocolVersion = peerpb.ProtocolV5
+	for i := range 2 * maxInlineEntryCount {
+		f.splitAt(fmt.Sprintf("%02d", i))
+		f.putKeys(fmt.Sprintf("%02d", i))
+		f.trimAllChanges(fmt.Sprintf("%02d", i))
+	}
+	f.mergeAll()
+	f.requireFloorCount(maxInlineEntryCount)
+	f.requireNoOverflowRow(changeFloorsRow)
 }

@@ -272,7 +272,8 @@ func TestMergeKeepsTheFloorOfEachSide(t *testing.T) {
 
 func TestTrimDeletesTheChangesBelowAJoinedFloor(t *testing.T) {
 	f := newFeedFixture(t)
-	for i := range maxFloorCount + 1 {
+	f.scope.ProtocolVersion = peerpb.ProtocolV5
+	for i := range maxInlineEntryCount + 1 {
 		f.splitAt(fmt.Sprint(i))
 	}
 	f.putKeys("!") // The floor of this key is joined with a later one.

@@ -1,18 +1,13 @@
 package index
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
 
+	"github.com/vokara/cellindex/internal/base/changecursor"
 	"github.com/vokara/cellindex/internal/base/routing"
-)
-
-// These bound the size of a bucketRecord. A further floor is joined with another, and ends the cursors that
-// precede either. A further former history replaces the oldest.
-const (
-	maxFloorCount         = 8
-	maxFormerHistoryCount = 8
 )
 
 // changeFloors says which cursors of a partition have lost changes. It has several ranges after a merge, because
@@ -25,6 +20,14 @@ type changeFloors struct {
 	mergeTime time.Duration
 	// historyID is the result of that merge. The former histories lead to no other.
 	historyID uint64
+	// formerHistories are those that merges have ended without losing a change. Those with one ID ascend.
+	formerHistories []formerHistory
+}
+
+// formerHistory applies to the keys from startKey to endKey. An empty bound is that of the partition.
+type formerHistory struct {
+	id               uint64
+	startKey, endKey string
 }
 
 // changeFloor applies to the keys from startKey to the next floor.
@@ -34,76 +37,94 @@ type changeFloor struct {
 	// startKey is empty in the first floor.
 	startKey string
 	position changePosition
-	// formerHistoryIDs are the histories of those keys that merges have ended without losing a change.
-	formerHistoryIDs []uint64
 }
 
 // encode modifies the ranges. Each has its start key and position. With mergeTime, an empty key and the other
 // fields follow.
-func (f changeFloors) encode() (encoded []byte) {
-	ranges := f.limitRanges()
+func (f changeFloors) encode() (encoded []byte, entryCount int) {
+	ranges := f.ranges
+	if f.mergeTime == 0 {
+		ranges = joinEqualFloors(ranges)
+	}
 	if len(ranges) == 1 && ranges[0].position == (changePosition{}) && f.mergeTime == 0 {
-		return nil
+		return nil, 0
 	}
 	ranges[0].startKey = ""
 	for _, floor := range ranges {
 		encoded = floor.position.Append(appendField(encoded, floor.startKey))
 	}
 	if f.mergeTime == 0 {
-		return encoded
+		return encoded, len(ranges)
 	}
 	encoded = appendInteger(appendInteger(appendField(encoded, ""), f.mergeTime), f.historyID)
-	for _, floor := range ranges {
-		encoded = appendInteger(encoded, len(floor.formerHistoryIDs))
-		for _, historyID := range floor.formerHistoryIDs {
-			encoded = appendInteger(encoded, historyID)
-		}
+	for _, former := range f.formerHistories {
+		encoded = appendField(appendField(appendInteger(encoded, former.id), former.startKey), former.endKey)
 	}
-	return encoded
+	return encoded, len(ranges) + len(f.formerHistories)
 }
 
-// limitRanges joins the ranges that nothing distinguishes, and then those beyond maxFloorCount, equal ones first.
-func (f changeFloors) limitRanges() []changeFloor {
+func joinEqualFloors(ranges []changeFloor) []changeFloor {
+	return slices.CompactFunc(ranges, func(a, b changeFloor) bool { return a.position == b.position })
+}
+
+// limitRanges joins the ranges beyond maxCount, equal ones first. That ends the cursors that precede either floor.
+func (f *changeFloors) limitRanges(maxCount int) {
 	ranges := f.ranges
-	if f.mergeTime == 0 {
-		ranges = slices.CompactFunc(ranges, func(a, b changeFloor) bool { return a.position == b.position })
-	}
-	for len(ranges) > maxFloorCount {
+	for len(ranges) > maxCount {
 		index := 0
 		for i := len(ranges) - 2; i >= 0; i-- {
 			if ranges[i].position == ranges[i+1].position {
 				index = i
 			}
 		}
-		kept, removed := &ranges[index], ranges[index+1]
-		kept.position = kept.position.SelectLater(removed.position)
-		kept.formerHistoryIDs = slices.DeleteFunc(slices.Clone(kept.formerHistoryIDs), func(id uint64) bool {
-			return !slices.Contains(removed.formerHistoryIDs, id)
-		})
+		ranges[index].position = ranges[index].position.SelectLater(ranges[index+1].position)
 		ranges = slices.Delete(ranges, index+1, index+2)
 	}
-	return ranges
+	f.ranges, f.formerHistories = ranges, f.formerHistories[max(len(f.formerHistories)-2*maxCount, 0):]
 }
 
-func (f *feedState) decodeFloors() (floors changeFloors, _ error) {
-	d := decoder{remaining: f.encodedFloors}
+// joinPassedRanges joins the neighbours whose floors do not affect segment, so that one scan reads their changes.
+func (f *changeFloors) joinPassedRanges(segment changecursor.Segment) {
+	isPassed := func(floor changeFloor) bool {
+		return !segment.Position.IsBefore(floor.position) && !segment.GetRequiredPosition().IsBefore(floor.position)
+	}
+	f.ranges = slices.CompactFunc(f.ranges, func(a, b changeFloor) bool { return isPassed(a) && isPassed(b) })
+}
+
+func (b *bucketReader) readEncodedFloors() ([]byte, error) {
+	return b.readOverflowField(changeFloorsRow, b.feed.encodedFloors)
+}
+
+// readFloors returns at least one range, also with an error.
+func (b *bucketReader) readFloors() (changeFloors, error) {
+	encoded, readErr := b.readEncodedFloors()
+	floors, err := decodeFloors(encoded)
+	return floors, cmp.Or(readErr, err)
+}
+
+// storeFloors modifies the ranges of floors.
+func (b *bucketWriter) storeFloors(floors changeFloors) {
+	encoded, entryCount := floors.encode()
+	b.storeOverflowField(changeFloorsRow, &b.feed.encodedFloors, encoded, entryCount)
+}
+
+func decodeFloors(encoded []byte) (floors changeFloors, _ error) {
+	d := decoder{remaining: encoded}
 	for d.hasMore() {
 		if startKey := d.readString(); startKey != "" || floors.ranges == nil {
 			floors.ranges = append(floors.ranges, changeFloor{startKey: startKey, position: d.readChangePosition()})
 			continue
 		}
 		floors.mergeTime, floors.historyID = time.Duration(d.readInteger()), d.readUnsigned()
-		for i := range floors.ranges {
-			for range min(d.readUnsigned(), maxFormerHistoryCount) {
-				floors.ranges[i].formerHistoryIDs = append(floors.ranges[i].formerHistoryIDs, d.readUnsigned())
-			}
+		for d.hasMore() {
+			former := formerHistory{d.readUnsigned(), d.readString(), d.readString()}
+			floors.formerHistories = append(floors.formerHistories, former)
 		}
-		break
 	}
 	if floors.ranges == nil {
 		floors.ranges = make([]changeFloor, 1)
 	}
-	return floors, d.finish("change floors", f.encodedFloors)
+	return floors, d.finish("change floors", encoded)
 }
 
 // findRange returns the index of the range that contains key.
@@ -128,7 +149,7 @@ func (f *changeFloors) recordDeletion(key []byte, position changePosition) {
 		return
 	}
 	// No cursor from before the merge has passed this change.
-	f.mergeTime = 0
+	f.mergeTime, f.formerHistories = 0, nil
 	for i := range f.ranges {
 		f.ranges[i].position = f.ranges[i].position.SelectLater(position)
 	}
@@ -136,25 +157,32 @@ func (f *changeFloors) recordDeletion(key []byte, position changePosition) {
 
 // continuesHistory reports whether only merges have led from formerID to currentID, for all of keys.
 func (f changeFloors) continuesHistory(keys routing.Span, formerID, currentID uint64) bool {
-	for i, floor := range f.ranges {
-		if _, overlaps := f.clipKeys(keys, i); overlaps && !slices.Contains(floor.formerHistoryIDs, formerID) {
-			return false
+	reachedKey := keys.StartKey
+	for _, former := range f.formerHistories {
+		if former.id != formerID || !isInKeyRange(reachedKey, former.startKey, former.endKey) {
+			continue
+		}
+		if reachedKey = former.endKey; reachedKey == "" || (keys.EndKey != "" && keys.EndKey <= reachedKey) {
+			return f.historyID == currentID
 		}
 	}
-	return f.historyID == currentID
+	return false
 }
 
 // recordMerge follows the merge of a partition in the history sideID into one in the history mergedID.
-func (f *changeFloors) recordMerge(mergeTime time.Duration, sideID, mergedID uint64) {
-	for i := range f.ranges {
-		formerIDs := f.ranges[i].formerHistoryIDs
-		if f.historyID != sideID { // A recovery has followed the previous merge.
-			formerIDs = nil
-		}
-		if sideID != mergedID {
-			formerIDs = append(formerIDs, sideID)
-		}
-		f.ranges[i].formerHistoryIDs = formerIDs[max(len(formerIDs)-maxFormerHistoryCount, 0):]
+// side has the boundary of the merge as its start or end key.
+func (f *changeFloors) recordMerge(mergeTime time.Duration, side routing.Span, sideID, mergedID uint64) {
+	if f.historyID != sideID { // A recovery has followed the previous merge.
+		f.formerHistories = nil
 	}
-	f.mergeTime, f.historyID = mergeTime, mergedID
+	if sideID != mergedID {
+		f.formerHistories = append(f.formerHistories, formerHistory{id: sideID})
+	}
+	var clipped []formerHistory
+	for _, former := range f.formerHistories {
+		if keys, overlaps := side.Intersect(routing.Span{StartKey: former.startKey, EndKey: former.endKey}); overlaps {
+			clipped = append(clipped, formerHistory{former.id, keys.StartKey, keys.EndKey})
+		}
+	}
+	f.mergeTime, f.historyID, f.formerHistories = mergeTime, mergedID, clipped
 }

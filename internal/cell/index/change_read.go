@@ -174,9 +174,10 @@ func (r *changeRead) belongsToHistory(segment changecursor.Segment) (bool, error
 		return false, err
 	}
 	if !segment.HasStarted() {
-		return bucket.findRangeBounds(segment.Span, r.scope.ResumeTime).resumeTime <= segment.StartTime, nil
+		bounds, err := bucket.findRangeBounds(segment.Span, r.scope.ResumeTime)
+		return bounds.resumeTime <= segment.StartTime, err
 	}
-	floors, err := bucket.feed.decodeFloors()
+	floors, err := bucket.readFloors()
 	return floors.continuesHistory(segment.Span, segment.HistoryID, r.scope.HistoryID), err
 }
 
@@ -243,10 +244,11 @@ func (r *changeRead) advanceSegment(segment changecursor.Segment, target changeP
 		if r.cost++; !r.bucket.feed.hasBeenEnabled || !segment.Position.IsBefore(r.bucket.feed.last) {
 			return nil
 		}
-		floors, err := r.bucket.feed.decodeFloors()
+		floors, err := r.bucket.readFloors()
 		if err := cmp.Or(err, r.bucket.checkBounds(partition)); err != nil {
 			return err
 		}
+		floors.joinPassedRanges(segment)
 		for i, floor := range floors.ranges {
 			part, overlaps := floors.clipKeys(keys, i)
 			if !overlaps {

@@ -22,7 +22,7 @@ type feedState struct {
 	last changePosition
 	// size is that of all stored items, of which secondSize is in the second stream of a transfer.
 	size, secondSize int64
-	// encodedFloors is an encoded changeFloors, so that a write need not decode it.
+	// encodedFloors is an encoded changeFloors or overflowMarker, so that a write need not decode it.
 	encodedFloors []byte
 }
 
@@ -77,7 +77,7 @@ func (b *bucketWriter) discardChanges() {
 	}
 	b.pendingChanges = pendingChanges{encoded: b.pendingChanges.encoded[:0]}
 	b.feed.last, b.feed.size, b.feed.secondSize = getChunkEnd(b.allocateChunkPosition()), 0, 0
-	b.feed.encodedFloors = changeFloors{ranges: []changeFloor{{position: b.feed.last}}}.encode()
+	b.storeFloors(changeFloors{ranges: []changeFloor{{position: b.feed.last}}})
 }
 
 // discardRepairedChanges also deletes what a split that a recovery has undone left under the partition's start.

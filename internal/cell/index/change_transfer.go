@@ -91,12 +91,12 @@ func (b *bucketReader) addStoredChunk(chunk *changeChunk, storageKey []byte) err
 	return chunk.addEncoded(encoded)
 }
 
-// splitAt makes f the state of the keys below boundary, and returns that of the others, whose
-// changes are those of the second stream.
-func (f *feedState) splitAt(boundary string) (upper feedState, _ error) {
-	floors, err := f.decodeFloors()
-	upper = *f
-	upper.size, upper.secondSize = f.secondSize, 0
+// divideFeed leaves b the feed of the keys below upper, which has a copy of its record. The changes of upper are
+// those of the second stream.
+func (b *bucketWriter) divideFeed(upper *bucketWriter) error {
+	floors, err := b.readFloors()
+	f, boundary := &b.feed, upper.start
+	upper.feed.size, upper.feed.secondSize = f.secondSize, 0
 	f.size, f.secondSize = f.size-f.secondSize, 0
 	index, upperFloors := floors.findRange([]byte(boundary)), floors
 	upperFloors.ranges = slices.Clone(floors.ranges[index:])
@@ -104,25 +104,34 @@ func (f *feedState) splitAt(boundary string) (upper feedState, _ error) {
 		index++
 	}
 	floors.ranges = floors.ranges[:index]
-	f.encodedFloors, upper.encodedFloors = floors.encode(), upperFloors.encode()
-	return upper, err
+	b.storeFloors(floors)
+	upper.storeFloors(upperFloors)
+	return err
 }
 
-// addUpper extends f by the partition at boundary, whose stream becomes the second one. The other parameters
-// are those of MergePartitions.
-func (f *feedState) addUpper(upper *feedState, boundary string, scope *Scope, sides [2]MergedSide) error {
-	floors, err := f.decodeFloors()
-	upperFloors, upperErr := upper.decodeFloors()
+// addUpperFeed extends the feed by that of the next partition, whose stream becomes the second one. The other
+// parameters are those of MergePartitions.
+func (b *bucketWriter) addUpperFeed(next *bucketReader, scope *Scope, sides [2]MergedSide) error {
+	floors, err := b.readFloors()
+	upperFloors, upperErr := next.readFloors()
+	f, upper, boundary := &b.feed, &next.feed, next.start
 	f.hasBeenEnabled = f.hasBeenEnabled || upper.hasBeenEnabled
 	// The reader of a span also has a position for a bucket without a feed.
 	if scope.SupportsProtocol(peerpb.ProtocolV6) && (f.hasBeenEnabled || sides[0].HistoryID != sides[1].HistoryID) {
 		f.hasBeenEnabled = true
-		floors.recordMerge(scope.Time, sides[0].HistoryID, scope.HistoryID)
-		upperFloors.recordMerge(scope.Time, sides[1].HistoryID, scope.HistoryID)
+		floors.recordMerge(scope.Time, routing.Span{EndKey: boundary}, sides[0].HistoryID, scope.HistoryID)
+		upperFloors.recordMerge(scope.Time, routing.Span{StartKey: boundary}, sides[1].HistoryID, scope.HistoryID)
 	}
 	upperFloors.ranges[0].startKey = boundary
 	floors.ranges = append(floors.ranges, upperFloors.ranges...)
-	f.encodedFloors, f.last = floors.encode(), f.last.SelectLater(upper.last)
+	floors.formerHistories = append(floors.formerHistories, upperFloors.formerHistories...)
+	if scope.SupportsProtocol(mergeRecordProtocolVersion) {
+		floors.limitRanges(maxMergedRangeCount)
+	} else {
+		floors.limitRanges(maxInlineEntryCount)
+	}
+	b.storeFloors(floors)
+	f.last = f.last.SelectLater(upper.last)
 	f.size, f.secondSize = f.size+upper.size, upper.size
 	return cmp.Or(err, upperErr)
 }

@@ -13,10 +13,11 @@ const maxTrimSize = 16 << 20
 
 // ChangeTrim deletes the oldest changes of one partition.
 type ChangeTrim struct {
-	// The trim applies only while the record has partition and encodedFloors, and the first chunk exists.
+	// The trim applies only while the partition has these bounds and encodedFloors, and the first chunk exists.
 	// raisedFloors then replaces encodedFloors.
 	partition                   routing.Span
 	encodedFloors, raisedFloors []byte
+	raisedEntryCount            int
 	// chunks ascend, and their items have size.
 	chunks []trimmedChunk
 	size   int64
@@ -42,8 +43,12 @@ func PlanChangeTrim(view kv.Reader, scope Scope, retention time.Duration, maxSiz
 	if err := bucket.loadRecord(view, trim.partition.Start()); err != nil || !bucket.canTrim(trim.partition) {
 		return nil, err
 	}
-	trim.encodedFloors, trim.transfer = bytes.Clone(bucket.feed.encodedFloors), bucket.getTransferProgress()
-	floors, err := bucket.feed.decodeFloors()
+	encodedFloors, err := bucket.readEncodedFloors()
+	if err != nil {
+		return nil, err
+	}
+	trim.encodedFloors, trim.transfer = bytes.Clone(encodedFloors), bucket.getTransferProgress()
+	floors, err := decodeFloors(encodedFloors)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +69,8 @@ func PlanChangeTrim(view kv.Reader, scope Scope, retention time.Duration, maxSiz
 	if err := scanChanges(view, changePosition{}, bucket.listChangeStreams(), visit); err != nil || trim.chunks == nil {
 		return nil, err
 	}
-	trim.raisedFloors, trim.RemainingSize = floors.encode(), bucket.feed.size-trim.size
+	trim.raisedFloors, trim.raisedEntryCount = floors.encode()
+	trim.RemainingSize = bucket.feed.size - trim.size
 	return trim, bucket.readSecondSizes(trim.chunks)
 }
 
@@ -115,7 +121,7 @@ func (e *Evaluator) ApplyChangeTrim(transaction kv.Transaction, trim *ChangeTrim
 	if err != nil {
 		return err
 	}
-	bucket.feed.encodedFloors, bucket.modified = trim.raisedFloors, true
+	bucket.storeOverflowField(changeFloorsRow, &bucket.feed.encodedFloors, trim.raisedFloors, trim.raisedEntryCount)
 	for _, stream := range bucket.listChangeStreams() {
 		trim.deleteChunks(transaction, stream)
 	}
@@ -125,9 +131,10 @@ func (e *Evaluator) ApplyChangeTrim(transaction kv.Transaction, trim *ChangeTrim
 
 func (b *bucketReader) isTrimCurrent(trim *ChangeTrim) (bool, error) {
 	transfer := b.getTransferProgress()
-	if !b.canTrim(trim.partition) || !bytes.Equal(b.feed.encodedFloors, trim.encodedFloors) ||
+	encodedFloors, err := b.readEncodedFloors()
+	if err != nil || !b.canTrim(trim.partition) || !bytes.Equal(encodedFloors, trim.encodedFloors) ||
 		transfer.id != trim.transfer.id || transfer.mode != trim.transfer.mode {
-		return false, nil
+		return false, err
 	}
 	for _, stream := range b.listChangeStreams() {
 		if _, found, err := b.reader.Get(appendChangeKey(nil, stream, trim.chunks[0].start)); found || err != nil {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"hash/maphash"
 
@@ -185,7 +186,7 @@ func (c *deliveryCache) addRecord(bucket *bucketWriter, delivered *dueRecord) er
 		bucket.delivered.extendTo(position)
 		bucket.modified = true
 	}
-	bucket.recordDeliveredChunk(delivered.key, position.chunk)
+	err = cmp.Or(err, bucket.recordDeliveredChunk(delivered.key, position.chunk))
 	bucket.writer.Set(encodeDeliveryKey(bucket.getStart(), position, delivered.message.Location), nil)
 	c.filters.addDelivery(bucket.getStart(), hashDelivery("", delivered.message.Location))
 	if wasFull := c.isFull(); records != nil && records.addRecord(delivered.key, delivered.message.Location, position) {

@@ -127,6 +127,7 @@ func (e *Evaluator) Flush(writer kv.Writer) {
 		bucket.writer = writer
 		bucket.flushGarbage()
 		bucket.flushChanges()
+		bucket.flushMergedRanges()
 		if bucket.modified {
 			bucket.set(encodeBucketKey(bucket.getStart()), bucket.encode(bucket.valueBuffer))
 		}

@@ -229,6 +229,10 @@ func (f *garbageFetch) addChunk(first garbageCursor, chunk *garbageChunk) error 
 		if f.bucket.hasBeenSplit {
 			cursorKey = key
 		}
+		isDisowned, err := f.bucket.isDisowned(first.chunk, &item)
+		if err != nil {
+			return err
+		}
 		addRecord := func(partNumber int32, location []byte, size int64) {
 			id := recordID{first.routingKey, first.chunk, item.ordinal, partNumber}
 			if len(f.records) == f.limit {
@@ -248,7 +252,7 @@ func (f *garbageFetch) addChunk(first garbageCursor, chunk *garbageChunk) error 
 				key:        key,
 				cursorKey:  cursorKey,
 				message:    message,
-				isObsolete: f.bucket.isDisowned(first.chunk, &item),
+				isObsolete: isDisowned,
 			})
 		}
 		if item.upload == 0 {
@@ -259,7 +263,7 @@ func (f *garbageFetch) addChunk(first garbageCursor, chunk *garbageChunk) error 
 		if order == 0 {
 			firstPart = max(firstPart, first.partNumber)
 		}
-		err := f.bucket.openParts(key, item.upload).scanParts(firstPart, func(part *partRecord) error {
+		err = f.bucket.openParts(key, item.upload).scanParts(firstPart, func(part *partRecord) error {
 			addRecord(part.number, part.location, part.size)
 			if f.hasEnded() {
 				return kv.ErrStopScan

@@ -34,6 +34,7 @@ import (
 //	completion  upload suffix                   completionRecord
 //	release     shifted key, 0x00, release      none; see release.go
 //	progress    one byte                        migrationRecord, or see advanceCompletionCursor
+//	progress    "o", one byte                   a long list of the bucketRecord; see overflow_row.go
 //	partition   shifted start, 0x00, keyspace,  a record without an object key, of a partition
 //	            and the suffix of that          other than the first
 //	change      span time, ordinal              changeChunk
@@ -96,6 +97,7 @@ var (
 	partLayout             = keyLayout{partKeyspace, "", anySize}
 	completionCursorLayout = keyLayout{progressKeyspace, "c", 0}
 	migrationLayout        = keyLayout{progressKeyspace, "m", 0}
+	overflowLayout         = keyLayout{progressKeyspace, "o", 1}
 )
 
 // encodeKey returns the storage key up to its remainder.

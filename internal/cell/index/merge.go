@@ -48,7 +48,7 @@ func (e *Evaluator) MergePartitions(
 		side.flushChanges()
 	}
 	lower.setScope(scope)
-	if err := lower.feed.addUpper(&upper.feed, boundary, &scope, sides); err != nil {
+	if err := lower.addUpperFeed(&upper.bucketReader, &scope, sides); err != nil {
 		return err
 	}
 	if err := lower.addRecord(&upper.bucketReader, scope, sides); err != nil {
@@ -76,8 +76,12 @@ func (b *bucketReader) checkIsMergeable(scope *Scope) error {
 
 // addRecord extends the partition by the following one.
 func (b *bucketWriter) addRecord(upper *bucketReader, scope Scope, sides [2]MergedSide) error {
-	ranges := append(b.listMergedRanges(b.getPartition(), sides[0].ResumeTime),
-		upper.listMergedRanges(upper.getPartition(), sides[1].ResumeTime)...)
+	ranges, lowerErr := b.listMergedRanges(b.getPartition(), sides[0].ResumeTime)
+	upperRanges, upperErr := upper.listMergedRanges(upper.getPartition(), sides[1].ResumeTime)
+	if err := cmp.Or(lowerErr, upperErr); err != nil {
+		return err
+	}
+	ranges = append(ranges, upperRanges...)
 	b.recoveries = b.mergeRecoveries(upper)
 	b.addCombinedFields(&upper.bucketRecord)
 	b.end, b.modified = upper.end, true
@@ -85,8 +89,9 @@ func (b *bucketWriter) addRecord(upper *bucketReader, scope Scope, sides [2]Merg
 	b.delivered.addRange(upper.delivered)
 	b.standbyHolds = encodeStandbyHolds(b.standbyHolds.mergeHolds(upper.standbyHolds, b.spanTime))
 	if scope.SupportsProtocol(mergeRecordProtocolVersion) {
-		b.lastMerge = mergeRecord{sequence: b.lastSequence, elapsedTime: b.spanTime, resumeTime: scope.ResumeTime}
-		b.lastMerge.setRanges(ranges)
+		b.lastMerge.sequence, b.lastMerge.elapsedTime = b.lastSequence, b.spanTime
+		b.lastMerge.resumeTime = scope.ResumeTime
+		b.storeMergedRanges(ranges)
 		b.allocateSequence() // The next demotion then exceeds lastMerge.sequence.
 	}
 	revision := b.stateRevision
@@ -104,6 +109,8 @@ func (b *bucketWriter) deleteRecord() {
 	b.writer.Delete(b.encodeConfigurationKey())
 	b.writer.Delete(b.encodeCompletionCursorKey())
 	b.deleteRestoreRows()
+	b.storeFloors(changeFloors{ranges: make([]changeFloor, 1)})
+	b.storeMergedRanges(nil)
 	b.bucketRecord, b.modified = bucketRecord{}, false
 }
 

@@ -1,7 +1,9 @@
 package index
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -11,9 +13,6 @@ import (
 
 // mergeRecordProtocolVersion is the first that stores a mergeRecord.
 const mergeRecordProtocolVersion = peerpb.ProtocolV6
-
-// maxMergedRangeCount bounds the size of a bucketRecord. Beyond it, the first two ranges get their higher bounds.
-const maxMergedRangeCount = 16
 
 // mergeRecord describes the last merge that has formed a partition, or is zero.
 //
@@ -26,8 +25,11 @@ type mergeRecord struct {
 	elapsedTime time.Duration
 	// resumeTime is the Scope.ResumeTime after the merge. Each later recovery changes that.
 	resumeTime time.Duration
-	// encodedRanges is empty if all keys have the values of the bucketRecord. A write need not decode it.
+	// encodedRanges is empty if all keys have the values of the bucketRecord. It can be overflowMarker.
 	encodedRanges []byte
+	// ranges is nil until loadMergedRanges, so a write need not decode them. With isModified, Flush stores them.
+	ranges     []mergedRange
+	isModified bool
 }
 
 // mergedRange applies to the keys from startKey to the next range.
@@ -55,81 +57,135 @@ func (m *mergeRecord) encode(buffer []byte) []byte {
 }
 
 func (d *decoder) readMergeRecord() mergeRecord {
-	return mergeRecord{d.readSequence(), time.Duration(d.readInteger()), time.Duration(d.readInteger()), d.readField()}
+	return mergeRecord{
+		sequence: d.readSequence(), elapsedTime: time.Duration(d.readInteger()),
+		resumeTime: time.Duration(d.readInteger()), encodedRanges: d.readField(),
+	}
 }
 
-func (m *mergeRecord) setRanges(ranges []mergedRange) {
+// storeMergedRanges modifies ranges. Beyond maxMergedRangeCount, the first two get their higher bounds.
+func (b *bucketWriter) storeMergedRanges(ranges []mergedRange) {
 	ranges = slices.CompactFunc(ranges, func(a, b mergedRange) bool { return a.rangeBounds == b.rangeBounds })
 	for ; len(ranges) > maxMergedRangeCount; ranges = slices.Delete(ranges, 1, 2) {
 		ranges[0].raiseTo(ranges[1].rangeBounds)
 	}
-	ranges[0].startKey, m.encodedRanges = "", nil
-	for _, merged := range ranges {
-		encoded := appendInteger(appendField(m.encodedRanges, merged.startKey), merged.lastDeliveredChunk)
-		m.encodedRanges = appendInteger(appendInteger(encoded, merged.lastDisownedChunk), merged.resumeTime)
+	var encoded []byte
+	for i, merged := range ranges {
+		if i == 0 {
+			merged.startKey = ""
+		}
+		encoded = appendInteger(appendField(encoded, merged.startKey), merged.lastDeliveredChunk)
+		encoded = appendInteger(appendInteger(encoded, merged.lastDisownedChunk), merged.resumeTime)
 	}
+	b.lastMerge.ranges, b.lastMerge.isModified = nil, false
+	b.storeOverflowField(mergedRangesRow, &b.lastMerge.encodedRanges, encoded, len(ranges))
+}
+
+func (b *bucketReader) loadMergedRanges() error {
+	if b.lastMerge.ranges != nil {
+		return nil
+	}
+	encoded, err := b.readOverflowField(mergedRangesRow, b.lastMerge.encodedRanges)
+	var ranges []mergedRange
+	d := decoder{remaining: encoded}
+	for d.hasMore() {
+		ranges = append(ranges, mergedRange{
+			d.readString(), rangeBounds{d.readSequence(), d.readSequence(), time.Duration(d.readInteger())},
+		})
+	}
+	if err := cmp.Or(err, d.finish("merged ranges", encoded)); err != nil {
+		return err
+	}
+	b.lastMerge.ranges = ranges
+	return nil
+}
+
+// findRange returns the index of the loaded range that contains key.
+func (m *mergeRecord) findRange(key string) int {
+	return sort.Search(len(m.ranges), func(i int) bool { return m.ranges[i].startKey > key }) - 1
 }
 
 // listMergedRanges returns the ranges that overlap the keys of span, which are at least one.
 // resumeTime is the Scope.ResumeTime of the partition.
-func (r *bucketRecord) listMergedRanges(span routing.Span, resumeTime time.Duration) (ranges []mergedRange) {
-	whole := rangeBounds{r.delivered.last.chunk, r.lastDisownedChunk, resumeTime}
-	d := decoder{remaining: r.lastMerge.encodedRanges}
-	for d.hasMore() {
-		next := mergedRange{startKey: d.readString()}
-		next.rangeBounds = rangeBounds{d.readSequence(), d.readSequence(), time.Duration(d.readInteger())}
+func (b *bucketReader) listMergedRanges(span routing.Span, resumeTime time.Duration) (ranges []mergedRange, _ error) {
+	whole := rangeBounds{b.delivered.last.chunk, b.lastDisownedChunk, resumeTime}
+	if err := b.loadMergedRanges(); err != nil || len(b.lastMerge.ranges) == 0 {
+		return []mergedRange{{span.StartKey, whole}}, err
+	}
+	for _, next := range b.lastMerge.ranges[b.lastMerge.findRange(span.StartKey):] {
+		if span.EndKey != "" && next.startKey >= span.EndKey {
+			break
+		}
 		// A value from after the merge applies to all keys.
-		if whole.lastDeliveredChunk > r.lastMerge.sequence {
+		if whole.lastDeliveredChunk > b.lastMerge.sequence {
 			next.lastDeliveredChunk = whole.lastDeliveredChunk
 		}
-		if whole.lastDisownedChunk > r.lastMerge.sequence {
+		if whole.lastDisownedChunk > b.lastMerge.sequence {
 			next.lastDisownedChunk = whole.lastDisownedChunk
 		}
-		if resumeTime != r.lastMerge.resumeTime {
+		if resumeTime != b.lastMerge.resumeTime {
 			next.resumeTime = resumeTime
 		}
-		if next.startKey <= span.StartKey {
-			next.startKey, ranges = span.StartKey, ranges[:0]
-		}
-		if span.EndKey == "" || next.startKey < span.EndKey {
-			ranges = append(ranges, next)
-		}
+		next.startKey = max(next.startKey, span.StartKey)
+		ranges = append(ranges, next)
 	}
-	if len(ranges) == 0 || d.failed {
-		return []mergedRange{{span.StartKey, whole}}
+	return ranges, nil
+}
+
+// divideMergedRanges leaves b the ranges of the keys below upper, which has a copy of its record.
+func (b *bucketWriter) divideMergedRanges(upper *bucketWriter) error {
+	if len(b.lastMerge.encodedRanges) == 0 {
+		return nil
 	}
-	return ranges
+	lowerKeys, upperKeys := routing.Span{EndKey: upper.start}, routing.Span{StartKey: upper.start}
+	lowerRanges, lowerErr := b.listMergedRanges(lowerKeys, b.lastMerge.resumeTime)
+	upperRanges, upperErr := b.listMergedRanges(upperKeys, b.lastMerge.resumeTime)
+	b.storeMergedRanges(lowerRanges)
+	upper.storeMergedRanges(upperRanges)
+	return cmp.Or(lowerErr, upperErr)
 }
 
 // findRangeBounds returns the highest bounds of the keys of span.
-func (r *bucketRecord) findRangeBounds(span routing.Span, resumeTime time.Duration) (bounds rangeBounds) {
-	for _, merged := range r.listMergedRanges(span, resumeTime) {
+func (b *bucketReader) findRangeBounds(span routing.Span, resumeTime time.Duration) (bounds rangeBounds, _ error) {
+	ranges, err := b.listMergedRanges(span, resumeTime)
+	for _, merged := range ranges {
 		bounds.raiseTo(merged.rangeBounds)
 	}
-	return bounds
+	return bounds, err
 }
 
 // isSequenceDisowned reports whether a garbage chunk or an upload of key precedes a demotion that has dropped it.
-func (r *bucketRecord) isSequenceDisowned(key string, number sequence) bool {
-	return number <= r.lastDisownedChunk && (len(r.lastMerge.encodedRanges) == 0 ||
-		number <= r.findRangeBounds(routing.Span{StartKey: key, EndKey: key + "\x00"}, 0).lastDisownedChunk)
+func (b *bucketReader) isSequenceDisowned(key string, number sequence) (bool, error) {
+	if number > b.lastDisownedChunk {
+		return false, nil
+	}
+	bounds, err := b.findRangeBounds(routing.Span{StartKey: key, EndKey: key + "\x00"}, 0)
+	return number <= bounds.lastDisownedChunk, err
 }
 
 // recordDeliveredChunk follows the extension of the deliveredRange to chunk.
-func (b *bucketWriter) recordDeliveredChunk(key string, chunk sequence) {
-	if len(b.lastMerge.encodedRanges) == 0 {
-		return
+func (b *bucketWriter) recordDeliveredChunk(key string, chunk sequence) error {
+	m := &b.lastMerge
+	if err := b.loadMergedRanges(); err != nil || len(m.ranges) == 0 {
+		return err
 	}
-	ranges := b.listMergedRanges(b.getPartition(), b.lastMerge.resumeTime)
-	isNeeded := chunk <= b.lastMerge.sequence // Otherwise no time before the merge is restorable any more.
-	for i := range ranges {
-		if ranges[i].startKey <= key && (i+1 == len(ranges) || key < ranges[i+1].startKey) {
-			ranges[i].lastDeliveredChunk = max(ranges[i].lastDeliveredChunk, chunk)
-		}
-		isNeeded = isNeeded || ranges[i].lastDisownedChunk != b.lastDisownedChunk
+	if chunk <= m.sequence {
+		merged := &m.ranges[m.findRange(key)]
+		merged.lastDeliveredChunk, m.isModified = max(merged.lastDeliveredChunk, chunk), true
+		return nil
 	}
-	if b.lastMerge.encodedRanges, b.modified = nil, true; isNeeded {
-		b.lastMerge.setRanges(ranges)
+	// No time before the merge is restorable any more, so only an earlier demotion can still need the ranges.
+	hasOwnDemotion := func(merged mergedRange) bool { return merged.lastDisownedChunk != b.lastDisownedChunk }
+	if b.lastDisownedChunk > m.sequence || !slices.ContainsFunc(m.ranges, hasOwnDemotion) {
+		b.storeMergedRanges(nil)
+	}
+	return nil
+}
+
+// flushMergedRanges stores the deliveries of a batch with one write.
+func (b *bucketWriter) flushMergedRanges() {
+	if b.lastMerge.isModified {
+		b.storeMergedRanges(b.lastMerge.ranges)
 	}
 }
 
@@ -148,5 +204,6 @@ func ReadResumeTime(
 ) (time.Duration, error) {
 	var bucket bucketReader
 	err := bucket.loadRecord(view, start)
-	return bucket.findRangeBounds(span, resumeTime).resumeTime, err
+	bounds, rangeErr := bucket.findRangeBounds(span, resumeTime)
+	return bounds.resumeTime, cmp.Or(err, rangeErr)
 }

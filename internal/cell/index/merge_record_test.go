@@ -84,22 +84,33 @@ func TestDeliveryAfterAMergeExcludesTheTimesBeforeItsRecord(t *testing.T) {
 	}
 }
 
-func TestMergeOfManyPartitionsForgetsNoDelivery(t *testing.T) {
+func TestMergesOfManyPartitionsKeepTheDeliveriesOfEach(t *testing.T) {
+	const boundaryCount = 5 * maxInlineEntryCount
 	f := newSplitFixture(t)
 	f.identifierStep = 1000
-	for i := range 2 * maxMergedRangeCount {
+	for i := range boundaryCount {
 		f.splitAt(fmt.Sprintf("%02d", i))
 	}
-	var earlier earlierBucket
-	for i := 2*maxMergedRangeCount - 1; i >= 0; i-- {
-		earlier = f.copyBucket()
+	var beforeLastRelease earlierBucket
+	for i := range boundaryCount {
+		beforeLastRelease = f.copyBucket()
 		f.releaseLocation(fmt.Sprintf("%02d", i), "A")
 	}
 	f.acknowledgeGarbage(f.fetchGarbage(0)...)
+	afterDeliveries := f.copyBucket()
+	f.releaseLocation("00", "B")
 	f.mergeAll()
-	merged := f.readRecord("")
-	require.Len(t, merged.listMergedRanges(routing.FullSpan, 0), maxMergedRangeCount)
-	require.ErrorContains(t, f.checkRestore(earlier), "later garbage was delivered")
+	require.Len(t, f.readRecord("").lastMerge.encodedRanges, 1)
+	f.splitAt("20x")
+	f.mergeAll()
+	require.ErrorContains(t, f.checkRestore(beforeLastRelease), "later garbage was delivered")
+	require.NoError(t, f.checkRestore(afterDeliveries))
+
+	f.acknowledgeGarbage(f.fetchGarbage(0)...)
+	require.ErrorContains(t, f.checkRestore(afterDeliveries), "later garbage was delivered")
+	f.releaseLocation("00", "C")
+	require.Len(t, f.fetchGarbage(0), 1)
+	f.requireNoOverflowRow(mergedRangesRow)
 }
 
 func TestMergeDropsOnlyTheDisownedGarbageOfEachSide(t *testing.T) {

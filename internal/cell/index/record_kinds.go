@@ -214,6 +214,12 @@ var recordKinds = []*recordKind{
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{
+		name: "overflow row", layout: overflowLayout,
+		minProtocolVersion: mergeRecordProtocolVersion, order: perPartition,
+		onDeletion: keptOnDeletion, onRestore: notRestored, onExport: notExported, onImport: notImported,
+		verifyRecords: skipVerification, countRecords: countNoRecords,
+	},
+	{
 		// The rules of the kind in its suffix apply to each record.
 		name: "partition row", layout: keyLayout{partitionKeyspace, "", anySize},
 		minProtocolVersion: orderedRowsProtocolVersion, order: perPartition,

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -83,6 +84,17 @@ func populateMigratingBucket(t *testing.T) *fixture {
 	return f
 }
 
+// populateOverflowRows returns the records of a bucket that has outgrown its bucketRecord.
+func populateOverflowRows(t *testing.T) recordsByKind {
+	f := newFeedFixture(t)
+	for i := range maxInlineEntryCount {
+		f.splitAt(strconv.Itoa(i))
+	}
+	f.mergeAll()
+	cell, _ := f.findPartition("")
+	return cell.readRecords()
+}
+
 // forEachEncoding runs test for a bucket with each rowEncoding.
 func forEachEncoding(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Run("legacy", func(t *testing.T) { test(t, populateBucket(t, peerpb.ProtocolV4)) })
@@ -109,6 +121,9 @@ func TestEachRecordKindIsWrittenFromItsProtocolVersion(t *testing.T) {
 			split.enableVersioning()
 			split.splitAt("k")
 			maps.Copy(records, split.cells[1].readRecords())
+		}
+		if protocolVersion >= peerpb.ProtocolV6 {
+			maps.Copy(records, populateOverflowRows(t))
 		}
 		for _, kind := range recordKinds {
 			require.Equal(t, kind.minProtocolVersion <= protocolVersion, len(records[kind.name]) > 0,

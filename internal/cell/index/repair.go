@@ -59,7 +59,7 @@ func (e *Evaluator) ApplyRepair(transaction kv.Transaction, scope Scope, repair 
 			bucket.finishedRestore = repair.progress
 		}
 	}
-	bucket.lastMerge.encodedRanges = nil // They can lack some of the keys.
+	bucket.storeMergedRanges(nil) // They can lack some of the keys.
 	bucket.setScope(scope)
 	bucket.dropForeignStream(partition)
 	pruning := transferProgress{id: bucket.allocateSequence(), mode: pruningStream}

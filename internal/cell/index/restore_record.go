@@ -201,8 +201,9 @@ func (b *bucketWriter) recordRestoreStep(
 // checkNothingDeliveredSince rejects an earlier state that can reference a freed location. It depends on
 // no clock or setting, so it also holds if a cell that once owned the bucket had a shorter restore window.
 func (b *bucketReader) checkNothingDeliveredSince(earlier *earlierPartition) error {
-	if b.findRangeBounds(earlier.restored, 0).lastDeliveredChunk <= earlier.lastSequence {
-		return nil
+	bounds, err := b.findRangeBounds(earlier.restored, 0)
+	if err != nil || bounds.lastDeliveredChunk <= earlier.lastSequence {
+		return err
 	}
 	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
 		"the state of bucket %q at that time can reference freed locations, because later garbage was delivered",

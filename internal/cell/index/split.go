@@ -177,7 +177,7 @@ func (e *Evaluator) FinishSplit(transaction kv.Transaction, scope Scope, split *
 	lower.transfer, lower.firstKeyedIDChunk, lower.confirmedHistoryID = nil, 1, scope.HistoryID
 
 	upper.bucketRecord, upper.modified = lower.bucketRecord, true
-	if upper.feed, err = lower.feed.splitAt(split.upper.StartKey); err != nil {
+	if err := cmp.Or(lower.divideFeed(upper), lower.divideMergedRanges(upper)); err != nil {
 		return err
 	}
 	upper.usage, upper.isUnpublished = upperUsage, false

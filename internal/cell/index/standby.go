@@ -130,8 +130,11 @@ func (b *bucketWriter) dateRoleChange() {
 }
 
 // isDisowned reports whether another region can reference the location of item.
-func (r *bucketRecord) isDisowned(chunk sequence, item *garbageItem) bool {
-	return item.generation == unownedGeneration || r.isSequenceDisowned(string(item.key), chunk)
+func (b *bucketReader) isDisowned(chunk sequence, item *garbageItem) (bool, error) {
+	if item.generation == unownedGeneration {
+		return true, nil
+	}
+	return b.isSequenceDisowned(string(item.key), chunk)
 }
 
 // getReleaseGeneration returns the generation for the garbage item of a version.
@@ -144,11 +147,11 @@ func (r *bucketRecord) getReleaseGeneration() uint64 {
 
 // getUploadGeneration is getReleaseGeneration for the parts of an open upload. A recovery can have reopened one whose
 // version another region has, so it is disowned with the garbage of its time.
-func (r *bucketRecord) getUploadGeneration(key string, upload sequence) uint64 {
-	if r.isSequenceDisowned(key, upload) {
-		return unownedGeneration
+func (b *bucketReader) getUploadGeneration(key string, upload sequence) (uint64, error) {
+	if isDisowned, err := b.isSequenceDisowned(key, upload); isDisowned || err != nil {
+		return unownedGeneration, err
 	}
-	return r.generation
+	return b.generation, nil
 }
 
 // checkRole rejects a mutation that needs an owner, or another writer of a standby.

@@ -129,8 +129,12 @@ func (b *bucketWriter) abortMultipartUpload(
 	if err != nil {
 		return nil, err
 	}
+	parts, err := b.newAbortedParts([]byte(request.Key), &upload, hasHandedOverVersions)
+	if err != nil {
+		return nil, err
+	}
 	b.closeUpload(request.Key, &upload)
-	b.discardParts(b.newAbortedParts([]byte(request.Key), &upload, hasHandedOverVersions))
+	b.discardParts(parts)
 	return (&cellindexv1.AbortMultipartUploadResponse{}).Envelope(), nil
 }
 
@@ -157,7 +161,11 @@ func (b *bucketReader) listAbortedUploads() ([]garbageItem, error) {
 	err = kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {
 		key, _, keyErr := decodeShiftedKey(nil, storageKey)
 		upload, err := decodeUpload(value)
-		uploads = append(uploads, b.newAbortedParts(key, &upload, hasHandedOverVersions))
+		parts, partsErr := b.newAbortedParts(key, &upload, hasHandedOverVersions)
+		if partsErr != nil {
+			return partsErr
+		}
+		uploads = append(uploads, parts)
 		keysSize += len(key)
 		if keysSize > maxAbortedKeysSize {
 			return cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,

@@ -62,14 +62,17 @@ func (b *bucketWriter) recordReturnedRole() error {
 }
 
 // newAbortedParts returns the garbage item for the parts of upload.
-func (r *bucketRecord) newAbortedParts(key []byte, upload *uploadRecord, hasHandedOverVersions bool) garbageItem {
-	item := garbageItem{key: key, upload: upload.sequence, records: upload.parts, generation: unownedGeneration}
+func (b *bucketReader) newAbortedParts(
+	key []byte, upload *uploadRecord, hasHandedOverVersions bool,
+) (item garbageItem, err error) {
+	r := &b.bucketRecord
+	item = garbageItem{key: key, upload: upload.sequence, records: upload.parts, generation: unownedGeneration}
 	role := r.demotionCount - r.countDemotionsSince(upload)
 	if r.returnedFromRole <= role && role < r.returnedToRole {
 		role = r.returnedToRole
 	}
 	if role == r.demotionCount || (role+1 == r.demotionCount && hasHandedOverVersions) {
-		item.generation = r.getUploadGeneration(string(key), upload.sequence)
+		item.generation, err = b.getUploadGeneration(string(key), upload.sequence)
 	}
-	return item
+	return item, err
 }

@@ -135,8 +135,8 @@ SplitLeavesThePendingChanges:
 
 OutdatedTrimApplies:
   package: internal/cell/index
-  original: '!bytes.Equal(b.feed.encodedFloors, trim.encodedFloors)'
-  replacement: 'false'
+  original: '!bytes.Equal(encodedFloors, trim.encodedFloors)'
+  replacement: 'len(encodedFloors) < 0'
   tests: TestTrimFromBeforeAMergeIsOutdated
 
 TrimIgnoresChunksThatMovedAfterItsPlan:

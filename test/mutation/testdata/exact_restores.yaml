@@ -89,20 +89,20 @@ RepairIgnoresTheLocksOfItsRows:
 
 MergeComparesTheDeliveriesOfBothSides:
   package: internal/cell/index
-  original: b.lastMerge.setRanges(ranges) b.allocateSequence()
+  original: b.storeMergedRanges(ranges) b.allocateSequence()
   replacement: _ = ranges; b.allocateSequence()
   tests: TestMergeKeepsTheTimesRestorableThatNoDeliveryFollows
 
 MergeDisownsTheGarbageOfBothSides:
   package: internal/cell/index
-  original: (len(r.lastMerge.encodedRanges) == 0 ||
-  replacement: (true ||
+  original: return number <= bounds.lastDisownedChunk, err
+  replacement: _ = bounds; return true, err
   tests: TestMergeDropsOnlyTheDisownedGarbageOfEachSide
 
 DeliveryAfterAMergeIsForgotten:
   package: internal/cell/index
   original: bucket.recordDeliveredChunk(delivered.key, position.chunk)
-  replacement: ''
+  replacement: nil
   tests: TestDeliveryAfterAMergeExcludesTheTimesBeforeItsRecord
 
 MergeLeavesGarbageInTheFuture:

@@ -122,8 +122,8 @@ LaterPartitionHidesItsLostDemotion:
 
 ReopenedUploadFreesItsParts:
   package: internal/cell/index
-  original: 'if r.isSequenceDisowned(key, upload) {'
-  replacement: 'if false {'
+  original: 'b.isSequenceDisowned(key, upload); isDisowned || err != nil {'
+  replacement: 'b.isSequenceDisowned(key, upload); isDisowned && err != nil {'
   test_package: internal/testing/simulation
   tests: TestRecoveredPartitionFreesNoPartOfAReopenedUpload
 

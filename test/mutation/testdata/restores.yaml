@@ -12,8 +12,8 @@ LastRestoreIsForgotten:
 
 DeliveredGarbageIsIgnored:
   package: internal/cell/index
-  original: if b.findRangeBounds(earlier.restored, 0).lastDeliveredChunk <= earlier.lastSequence {
-  replacement: if b.delivered.firstChunk <= earlier.lastSequence {
+  original: if err != nil || bounds.lastDeliveredChunk <= earlier.lastSequence {
+  replacement: if _ = bounds; b.delivered.firstChunk <= earlier.lastSequence {
   tests: TestRestoreIsRejectedOnceLaterGarbageIsDelivered
 
 PartialStoreIgnoresAFailedFlush:

@@ -146,8 +146,8 @@ FormerSourceStaysDemotedAsAFollower:
 
 DemotedBucketFreesItsEarlierGarbage:
   package: internal/cell/index
-  original: '|| r.isSequenceDisowned(string(item.key), chunk)'
-  replacement: ''
+  original: 'return b.isSequenceDisowned(string(item.key), chunk)'
+  replacement: 'return false, nil'
   tests: TestEarlierGarbageOfAStandbyIsDeliveredOnlyOnRequest
 
 UnfinishedCutoverFreesEarlierGarbage:
