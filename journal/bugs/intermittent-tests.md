@@ -20,3 +20,8 @@ run after all others, so that those add no load.
 `TestImportRefusesALostWriteAfterARecoveryThatAcceptedFreedLocations` failed 5 of 24 runs. If the random hash put both shards of its account in the other
 cell, its last bucket moved into the recovered cell only after the recovery, so that span had lost nothing. The test now gives the cell that span
 beforehand. With the same assertions it passed 40 of 40 runs.
+
+`TestNoRecoveryMakesAFormerSourceAnOwner/archive` failed in 1 of 7 runs of the whole package, and in none of 30 runs alone. Its setup recovers a
+cell from a follower, and was refused because the release limit had passed that follower's state. With the simulation's grace period of 1 ms, one
+missed entry suffices, so the refusal was right. Stopping the follower 2 s earlier gave the same refusal. That setup now accepts freed locations,
+as the recovery under test already did, and passes with that delay too. No assertion has changed.

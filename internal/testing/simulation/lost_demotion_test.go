@@ -126,6 +126,8 @@ func TestNoRecoveryMakesAFormerSourceAnOwner(t *testing.T) {
 			p.recoverAcceptingLocations("")
 		},
 		"archive": func(p *cutoverProbe) {
+			// With a grace period of 1 ms, the release limit passes a survivor that lacks only the last entry.
+			p.acceptsFreedLocations = true
 			p.archiveMajority()
 			p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
 			p.reconnectSource()
