@@ -17,6 +17,9 @@ var errNeedsClosing = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, index.
 var errRoundUnfinished = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE,
 	"a partition has not answered in time")
 
+var errPartitionsStalled = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE,
+	"a partition of the bucket has not answered, and many changes already wait for it")
+
 // replyMarginDivisor leaves a part of a call's remaining timeout for the reply that says why the call has failed.
 const replyMarginDivisor = 16
 
@@ -28,25 +31,35 @@ func (call *Call) getWaitDeadline() time.Time {
 	return call.ExpiryTime.Add(-time.Until(call.ExpiryTime) / replyMarginDivisor)
 }
 
-// suspendForRound calls finish after the next round of the bucket of call, or at deadline unless that is zero.
+// suspendForRound calls finish after the next round of the bucket of call, or when limiter ends the wait.
 func suspendForRound[Outcome any](
-	rounds *sharedRounds[Outcome], call *Call, deadline time.Time, finish func(Outcome, error),
+	rounds *sharedRounds[Outcome], limiter *waitLimiter, call *Call, finish func(Outcome, error),
 ) {
 	call.Completer.SuspendCall()
-	if deadline.IsZero() {
-		rounds.joinRound(context.Background(), call.Key, finish)
-		return
+	ctx, cancel := context.Background(), context.CancelFunc(func() {})
+	deadline, endWait := limiter.beginWait(call.Key, call.getWaitDeadline())
+	if !deadline.IsZero() {
+		ctx, cancel = context.WithDeadline(ctx, deadline)
 	}
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	rounds.joinRound(ctx, call.Key, func(outcome Outcome, err error) {
 		cancel()
+		endWait(err == nil)
 		finish(outcome, err)
 	})
 }
 
+// refuseIfStalled fails a mutation of a whole bucket, without a commit, if too many already wait for a partition.
+func (p *Partitions) refuseIfStalled(call *Call) bool {
+	isRefused := p.waitingMutations.isStalled(call.Key) && index.IsBucketMutation(call.Request)
+	if isRefused {
+		call.fail(errPartitionsStalled)
+	}
+	return isRefused
+}
+
 // submitAfterClosing submits a DeleteBucket again, with the refusal of any partition.
 func (p *Partitions) submitAfterClosing(call *Call) {
-	suspendForRound(p.closings, call, call.getWaitDeadline(), func(refusal string, err error) {
+	suspendForRound(p.closings, p.waitingMutations, call, func(refusal string, err error) {
 		if refusal == "" && err != nil {
 			call.fail(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "check all partitions of the bucket: %v", err))
 			return
@@ -60,7 +73,7 @@ func (p *Partitions) submitAfterClosing(call *Call) {
 
 // completeAfterPublication withholds the result of call until every partition has the state that it has left.
 func (p *Partitions) completeAfterPublication(call *Call) {
-	suspendForRound(p.publications, call, call.getWaitDeadline(), func(_ publication, err error) {
+	suspendForRound(p.publications, p.waitingMutations, call, func(_ publication, err error) {
 		if err != nil {
 			p.requestMaintenance(call.Key.Start()) // It finishes the publication.
 			call.fail(cellindexv1.Errorf(cellindexv1.Error_OUTCOME_UNKNOWN,
@@ -74,13 +87,12 @@ func (p *Partitions) completeAfterPublication(call *Call) {
 // repeatAfterPublication lets a read of the settings use the state that the next publication spreads. Later changes
 // therefore cannot starve it, and it holds no response while it waits.
 func (p *Partitions) repeatAfterPublication(call *Call) {
-	deadline, leave := p.waitingReads.addRead(call.Key, call.getWaitDeadline())
-	if leave == nil {
+	if p.waitingReads.isStalled(call.Key) {
 		call.fail(index.ErrUnpublished)
 		return
 	}
-	suspendForRound(p.publications, call, deadline, func(published publication, err error) {
-		if leave(err == nil); err != nil {
+	suspendForRound(p.publications, p.waitingReads, call, func(published publication, err error) {
+		if err != nil {
 			call.fail(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%s: %v", index.ErrUnpublished.Message, err))
 			return
 		}

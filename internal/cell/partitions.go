@@ -47,7 +47,8 @@ type Partitions struct {
 	publications *sharedRounds[publication]
 	descriptions *sharedRounds[[]*peerpb.BucketStateResult]
 	closings     *sharedRounds[string]
-	waitingReads waitingReads
+
+	waitingReads, waitingMutations *waitLimiter
 	// closingDuration is the time.Duration that the partitions of the last closed bucket have taken to answer.
 	closingDuration atomic.Int64
 	// adoptionSizes has the capacity maxAdoptionSize.
@@ -77,6 +78,7 @@ func newPartitions(l *Leader) *Partitions {
 		adoptionSizes:   semaphore.NewWeighted(maxAdoptionSize),
 		uploadScanSlots: semaphore.NewWeighted(maxScanWorkerCount),
 	}
+	p.waitingReads, p.waitingMutations = newWaitLimiter(maxLongReadCount), newWaitLimiter(maxLongMutationCount)
 	p.publications = newSharedRounds(l.term, l.cell, p.publishState)
 	p.descriptions = newSharedRounds(l.term, l.cell, p.describePartitions)
 	p.closings = newSharedRounds(l.term, l.cell, p.closeBucket)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -77,25 +78,39 @@ func TestCallsOnASplitBucketAndTheirExchangesEndWithTheTimeout(t *testing.T) {
 	})
 }
 
-func TestFewReadsOfTheSettingsWaitForALostPartition(t *testing.T) {
-	runInSplitRegion(t, func(t *testing.T, r *splitRegion) {
-		r.failExchanges(func(routing.Position, *peerpb.BucketState) bool { return true })
-		r.requireFailure(newVersioningChange(), cellindexv1.Error_OUTCOME_UNKNOWN)
-		var readers sync.WaitGroup
-		var waitingCount atomic.Int32
-		for range 500 {
-			read := r.lower.newKeyedCall(newGetBucket(""))
-			read.ExpiryTime = time.Now().Add(5 * time.Second)
-			readers.Go(func() {
-				waitingCount.Add(1)
-				defer waitingCount.Add(-1)
-				r.lower.requireFailure(read, cellindexv1.Error_UNAVAILABLE)
+func TestFewCallsOnAWholeBucketWaitForALostPartition(t *testing.T) {
+	cases := map[string]struct {
+		request       cellindexv1.RequestBody
+		expectedCount int32
+	}{
+		"read":     {newGetBucket(""), 16},
+		"change":   {newVersioningChange(), 256},
+		"deletion": {newBucketDeletion(), 256},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			runInSplitRegion(t, func(t *testing.T, r *splitRegion) {
+				r.failExchanges(func(routing.Position, *peerpb.BucketState) bool { return true })
+				r.requireFailure(newVersioningChange(), cellindexv1.Error_OUTCOME_UNKNOWN)
+				var callers sync.WaitGroup
+				var waitingCount atomic.Int32
+				for range 400 {
+					call := r.lower.newKeyedCall(c.request.Envelope().CloneVT().Message())
+					call.ExpiryTime = time.Now().Add(time.Minute)
+					callers.Go(func() {
+						waitingCount.Add(1)
+						defer waitingCount.Add(-1)
+						assert.NotNil(t, r.lower.Do(call).Error)
+					})
+					time.Sleep(time.Millisecond)
+				}
+				time.Sleep(time.Second)
+				require.Equal(t, c.expectedCount, waitingCount.Load())
+				r.requireSuccess(newObjectPut("a"))
+				callers.Wait()
 			})
-			time.Sleep(2 * time.Millisecond)
-		}
-		require.EqualValues(t, 16, waitingCount.Load())
-		readers.Wait()
-	})
+		})
+	}
 }
 
 func TestExchangeCommitsOnlyANewState(t *testing.T) {

@@ -90,7 +90,7 @@ func (l *Leader) refuseWithoutCommit(call *Call) bool {
 	state := l.applied.Load()
 	if len(state.Outgoing) == 0 || state.FindProof(call.getPosition()) == nil ||
 		state.FindOwned(call.getPosition()) != nil {
-		return l.refuseOtherClock(state, call)
+		return l.refuseOtherClock(state, call) || l.Partitions.refuseIfStalled(call)
 	}
 	call.result = l.cell.newRedirect(state, call.getPosition())
 	call.complete()

@@ -27,7 +27,10 @@ A description without a commit needs a read barrier, which follows its view. It 
 **A regression of the first version.** An independent tester of this change sent 1,000 reads per second while a partition was down. They
 waited for their timeouts, filled the client's window for the account, and 130 of 400 PUTs to an unsplit bucket failed. Now 16 reads of a
 bucket may wait that long. The others wait only while a publication has succeeded within 250 ms, and are otherwise refused at once, as before.
-Mutations of the whole bucket have no such limit, as before. The test is `TestFewReadsOfTheSettingsWaitForALostPartition`.
+
+The same load of `PutBucketVersioning` failed 275 such PUTs before this change, and 130 after it. Mutations of the whole bucket therefore have
+that limit too, at 256. Beyond it they are refused before their commit, so that their retries cost no log entry. The test of both is
+`TestFewCallsOnAWholeBucketWaitForALostPartition`. The limits are per bucket, so many split buckets with a lost partition can still fill a window.
 
 **Cost.** While a partition is down, a call fails shortly before its own timeout instead of after 5 s, and a restore refuses after
 15 to 30 s instead of 15 to 20. An exchange can take one more hop. The forwarding needs the new release on the followers.

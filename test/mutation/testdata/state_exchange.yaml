@@ -1,7 +1,7 @@
 EachCallExchangesByItself:
   package: internal/cell
-  original: rounds.joinRound(context.Background(), call.Key, finish)
-  replacement: newSharedRounds(rounds.term, rounds.cell, rounds.run).joinRound(context.Background(), call.Key, finish)
+  original: rounds.joinRound(ctx, call.Key,
+  replacement: newSharedRounds(rounds.term, rounds.cell, rounds.run).joinRound(ctx, call.Key,
   tests: TestConcurrentCallsOnASplitBucketShareTheirExchanges
 
 ExchangeOutlastsNoSlowCommit:
