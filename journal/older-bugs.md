@@ -26,7 +26,7 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | `late-putversion-revives-deletion` | Fixed | [An owner keeps a receipt of each call](bugs/late-putversion-revives-deletion.md) |
 | `restored-null-version-superseded` | Fixed | The feed has the deletion first |
 | `span-time-goes-back` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#span-time-goes-back). The survivors are the same for every lost duration |
-| `storage-class-usage-empty` | Open | [`storage-class-usage-empty`](../docs/reference/known-issues.md#storage-class-usage-empty) |
+| `storage-class-usage-empty` | Fixed up to 1,000 classes | [Further classes get rows](bugs/storage-class-usage-empty.md). A reply has no classes during their count, or while a partition has over 1,000 |
 | `stale-region-chosen` | Fixed where the regions have met; argued otherwise | [Nodes remember foreign nodes](bugs/stale-region-chosen.md). What remains is [`stale-region-chosen`](../docs/reference/known-issues.md#stale-region-chosen) |
 | `uncommitted-writes-choice` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#uncommitted-writes-choice). The survivor's log is the same whether the destroyed majority committed or overwrote the entry |
 | `unverified-restore-freed` | Impossible for a region, narrowed for a cell | [`unverified-restore-freed`](../docs/reference/known-issues.md#unverified-restore-freed), with [a proof](impossible-fixes.md#unverified-restore-freed) that nobody else has tried to refute. A recovery now reads the releases in the backup. Release limits on most nodes are untried |

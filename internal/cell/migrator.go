@@ -96,7 +96,8 @@ func (m *migrator) planStep(state *ownership.State, span routing.Span) (*index.M
 	}
 	view := m.config.Store.NewBackgroundView()
 	defer view.Close()
-	return index.PlanMigration(view, span, m.getLoggedTime()+record.GetElapsedTimeOffset(), migrationLimits)
+	elapsedTime := m.getLoggedTime() + record.GetElapsedTimeOffset()
+	return index.PlanMigration(view, span, elapsedTime, m.getProtocolVersion(), migrationLimits)
 }
 
 // proposeStep applies step only under the state that preceded its view. The cell has then owned

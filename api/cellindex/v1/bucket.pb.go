@@ -1382,8 +1382,8 @@ type GetBucketUsageResponse struct {
 	// The partition that the counts describe, or absent for the whole bucket. The Go client and the router
 	// add up the partitions.
 	Partition *KeyRange `protobuf:"bytes,11,opt,name=partition,proto3" json:"partition,omitempty"`
-	// The share of each storage class that has versions, sorted by name. It is empty while it is unknown: until the
-	// bucket has been migrated after an upgrade, and in a partition that has exceeded 32 classes or a name of 64 bytes.
+	// The share of each storage class that has versions, sorted by name. It is empty while it is unknown: while the
+	// classes are being counted, as after an upgrade, and while a partition has more than 1,000.
 	StorageClasses []*StorageClassUsage `protobuf:"bytes,12,rep,name=storage_classes,json=storageClasses,proto3" json:"storage_classes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

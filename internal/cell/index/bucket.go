@@ -59,7 +59,8 @@ type usageReply struct {
 }
 
 // describeUsage returns a message in reply.
-func (b *bucketReader) describeUsage(reply *usageReply) *cellindexv1.GetBucketUsageResponse {
+func (b *bucketReader) describeUsage(reply *usageReply) (*cellindexv1.GetBucketUsageResponse, error) {
+	classes, err := b.describeClasses(reply)
 	reply.response = cellindexv1.GetBucketUsageResponse{
 		ObjectCount:            b.usage.current.count,
 		ObjectBytes:            b.usage.current.bytes,
@@ -72,7 +73,7 @@ func (b *bucketReader) describeUsage(reply *usageReply) *cellindexv1.GetBucketUs
 		GarbageRecordCount:     b.usage.garbage.count,
 		GarbageBytes:           b.usage.garbage.bytes,
 		Partition:              describeKeyRange(b.getPartition()),
-		StorageClasses:         b.describeClasses(reply),
+		StorageClasses:         classes,
 	}
-	return &reply.response
+	return &reply.response, err
 }

@@ -94,6 +94,8 @@ type localFields struct {
 	firstKeyedIDChunk sequence
 	// classCursor is the storage key at which the count per storage class continues, or empty after it.
 	classCursor string
+	// classRowCursor is the same for the class rows. It is empty without them, and finalClassCursor after their count.
+	classRowCursor string
 	// isUnpublished means that this is the first partition, and that others may lack stateRevision.
 	isUnpublished bool
 	// restoreOnlyRevision equals stateRevision if all that is unpublished is the phase of a restore.

@@ -114,6 +114,7 @@ func TestEveryLocalFieldHasARuleForAMerge(t *testing.T) {
 		"rows":                migrated,
 		"firstKeyedIDChunk":   migrated,
 		"classCursor":         migrated,
+		"classRowCursor":      "the rows of both sides are discarded, and counted again",
 		"isUnpublished":       settled,
 		"restoreOnlyRevision": settled,
 		"lacksState":          settled,

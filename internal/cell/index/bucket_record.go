@@ -73,6 +73,7 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 		buffer = r.finishedRestore.encode(r.reservedRestore.encode(r.lastMerge.encode(buffer)))
 		buffer = r.deletedStandby.encode(appendField(buffer, []byte(r.standbyHolds)))
 		buffer = appendInteger(appendInteger(r.recoveries.encode(buffer), r.returnedFromRole), r.returnedToRole)
+		buffer = appendField(buffer, r.classRowCursor)
 	}
 	switch {
 	case r.hasBeenSplit:
@@ -90,7 +91,8 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 
 func (r *bucketRecord) hasProtocolV6Fields() bool {
 	return r.lastMerge.sequence != 0 || r.reservedRestore.id != 0 || r.finishedRestore.id != 0 ||
-		len(r.standbyHolds) > 0 || r.deletedStandby.generation != 0 || !r.recoveries.isZero() || r.returnedToRole != 0
+		len(r.standbyHolds) > 0 || r.deletedStandby.generation != 0 || !r.recoveries.isZero() ||
+		r.returnedToRole != 0 || r.classRowCursor != ""
 }
 
 // These flags share a byte with the rowEncoding.
@@ -174,6 +176,7 @@ func (r *bucketRecord) decode(encoded []byte) error {
 		r.reservedRestore, r.finishedRestore = d.readRestoreReference(), d.readRestoreReference()
 		r.standbyHolds, r.deletedStandby = d.readField(), d.readDeletedStandby()
 		r.recoveries, r.returnedFromRole, r.returnedToRole = d.readRecoveryRecord(), d.readUnsigned(), d.readUnsigned()
+		r.classRowCursor = d.readString()
 	}
 	if d.hasMore() {
 		r.delivered = d.readDeliveredRange()

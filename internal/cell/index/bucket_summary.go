@@ -44,7 +44,7 @@ func ScanBuckets(view kv.Reader, span routing.Span, visit func(BucketSummary)) e
 		}
 		summary := BucketSummary{
 			Key: bucket.routingKey, Account: bucket.account, Name: bucket.name, Exists: bucket.exists,
-			ObjectCount: bucket.usage.current.count, NeedsMigration: !bucket.isMigrated(),
+			ObjectCount: bucket.usage.current.count, NeedsMigration: !bucket.isMigrated() || bucket.needsClassRows(),
 			Partition: bucket.getPartition(), ChangeBytes: bucket.feed.size,
 			NeedsMaintenance: bucket.transfer != nil || !bucket.hasBounds(span.ClipToBucket(bucket.routingKey)),
 		}

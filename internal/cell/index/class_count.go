@@ -21,7 +21,7 @@ func (r *bucketRecord) isClassCountFinished() bool {
 	return r.rows != legacyRows && r.classCursor == ""
 }
 
-// isMigrated reports whether PlanMigration has no work for the record.
+// isMigrated reports whether PlanMigration has no work for the record, other than needsClassRows.
 func (r *bucketRecord) isMigrated() bool { return r.rows == orderedRows && r.classCursor == "" }
 
 func (r *bucketRecord) hasClassCounters() bool {
@@ -30,10 +30,14 @@ func (r *bucketRecord) hasClassCounters() bool {
 
 // getCountedClass returns the class in which the stored target is counted.
 func (b *bucketReader) getCountedClass(key string, target *entry) string {
-	if b.rows == legacyRows || (b.classCursor != "" && string(b.encodeEntryKey(key, target)) >= b.classCursor) {
+	if b.rows == legacyRows || (b.classCursor != "" && !b.precedesCursor(key, target, b.classCursor)) {
 		return ""
 	}
 	return target.getStorageClass()
+}
+
+func (b *bucketReader) precedesCursor(key string, target *entry, cursor string) bool {
+	return string(b.encodeEntryKey(key, target)) < cursor
 }
 
 // restartUnfinishedClassCount follows a change that has replaced all counters of versions.
@@ -54,36 +58,51 @@ func (b *bucketReader) countClasses(maxRowCount int) (rowCount int, isWaiting bo
 			return 0, true, err
 		}
 	}
-	cursor, counted := []byte(b.classCursor), usage{}
-	b.classCursor = ""
-	for _, space := range [...]keyspace{currentKeyspace, historyKeyspace} {
-		bounds, scanned := b.encodeRows(space), &entry{isLatest: space == currentKeyspace}
-		bounds = bounds.Intersect(kv.Range{Start: cursor, End: bounds.End})
-		if bounds.IsEmpty() || b.classCursor != "" || b.usage.countVersions() == 0 {
-			continue
-		}
-		err := kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {
-			if rowCount == maxRowCount {
-				b.classCursor = string(storageKey)
-				return kv.ErrStopScan
-			}
-			rowCount++
-			return counted.countStoredEntry(scanned, value)
-		})
-		if err != nil {
-			return 0, false, err
-		}
+	var counted usage
+	isFull := func() bool { return rowCount == maxRowCount }
+	nextCursor, err := b.scanEntriesFrom(b.classCursor, isFull, func(scanned *entry, value []byte) error {
+		rowCount++
+		return counted.countStoredEntry(scanned, value)
+	})
+	if err != nil {
+		return 0, false, err
 	}
+	b.classCursor = nextCursor
 	b.usage.addVersions(&usage{current: counted.current, noncurrent: counted.noncurrent}, -1)
 	b.usage.addVersions(&counted, +1)
 	return rowCount, false, nil
+}
+
+// scanEntriesFrom visits the partition's entries from the storage key cursor on. It returns the storage key before
+// which isFull has ended the scan, or "". Only the isLatest of scanned is set.
+func (b *bucketReader) scanEntriesFrom(
+	cursor string, isFull func() bool, visit func(scanned *entry, value []byte) error,
+) (nextCursor string, _ error) {
+	for _, space := range [...]keyspace{currentKeyspace, historyKeyspace} {
+		bounds, scanned := b.encodeRows(space), &entry{isLatest: space == currentKeyspace}
+		bounds = bounds.Intersect(kv.Range{Start: []byte(cursor), End: bounds.End})
+		if bounds.IsEmpty() || nextCursor != "" || b.usage.countVersions() == 0 {
+			continue
+		}
+		err := kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {
+			if isFull() {
+				nextCursor = string(storageKey)
+				return kv.ErrStopScan
+			}
+			return visit(scanned, value)
+		})
+		if err != nil {
+			return "", err
+		}
+	}
+	return nextCursor, nil
 }
 
 // planClassCount sets planned.countedRowCount. Its scan also loads the blocks that the log entry will read.
 func (p *migrationPlanner) planClassCount() error {
 	b := &p.bucket
 	if b.isClassCountFinished() {
-		return nil
+		return p.planClassRows()
 	}
 	rowCount, isWaiting, err := b.countClasses(max(p.remaining.ScanCount/classCountCost, 1))
 	if !isWaiting {

@@ -7,7 +7,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-// These limits bound the bucket record. A partition that exceeds one has no counters per class until it is empty.
+// These limits bound the bucket record. A partition that exceeds one counts its classes in rows until it is empty.
 const (
 	maxCountedClassCount    = 32
 	maxCountedClassNameSize = 64
@@ -195,12 +195,20 @@ func (u *usage) countEntryInClass(target *entry, class string, sign int64) {
 	u.addVersions(&counted, sign)
 }
 
-func (r *bucketRecord) describeClasses(reply *usageReply) []*cellindexv1.StorageClassUsage {
-	if !r.hasClassCounters() || r.usage.hasNoClass() {
-		return nil
+// describeClasses returns nil while the classes are unknown.
+func (b *bucketReader) describeClasses(reply *usageReply) (_ []*cellindexv1.StorageClassUsage, err error) {
+	list := make([]classTotals, 0, 4)
+	switch {
+	case b.classRowCursor == finalClassCursor:
+		list, err = b.listClassRows()
+	case b.hasClassCounters() && !b.usage.hasNoClass():
+		list = b.usage.appendClassTotals(list, +1)
+	}
+	if len(list) == 0 || err != nil {
+		return nil, err
 	}
 	described := reply.classes[:0]
-	for i, counted := range r.usage.appendClassTotals(make([]classTotals, 0, 4), +1) {
+	for i, counted := range list {
 		next := &reply.firstClass
 		if i > 0 {
 			next = new(cellindexv1.StorageClassUsage)
@@ -210,5 +218,5 @@ func (r *bucketRecord) describeClasses(reply *usageReply) []*cellindexv1.Storage
 		next.NoncurrentVersionCount, next.NoncurrentVersionBytes = counted.noncurrent.count, counted.noncurrent.bytes
 		described = append(described, next)
 	}
-	return described
+	return described, nil
 }

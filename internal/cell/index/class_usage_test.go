@@ -2,7 +2,6 @@ package index
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +10,6 @@ import (
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 var (
@@ -168,31 +166,11 @@ func TestSplitWaitsForTheCountOfClasses(t *testing.T) {
 	newSplitFixtureFrom(whole).requireSplitRefusal(pb.Error_UNAVAILABLE, "migration")
 }
 
-func TestClassesBeyondTheLimitsAreUnknownUntilTheBucketIsEmpty(t *testing.T) {
-	for _, lastClass := range []string{"one more", strings.Repeat("x", maxCountedClassNameSize+1)} {
-		f, classCount := newFixture(t), 0
-		if len(lastClass) <= maxCountedClassNameSize {
-			classCount = maxCountedClassCount
-		}
-		for i := range classCount {
-			f.putInClass(fmt.Sprint(i), fmt.Sprintf("%0*d", maxCountedClassNameSize, i), 1)
-		}
-		f.requireExactClasses()
-		f.putInClass("last", lastClass, 1)
-		f.moveToNewStore()
-		knownissue.ExpectFailure(t, "storage-class-usage-empty", f.getUsageWithClasses().LacksStorageClasses())
-		require.NoError(t, VerifyBuckets(f.store, routing.FullSpan, func(int64) {}))
-		f.deleteAllVersions()
-		f.putInClass("k", "cold", 1)
-		f.requireExactClasses()
-	}
-}
-
 func TestSumLacksClassesIfAPartitionDoes(t *testing.T) {
 	f := newSplitFixture(t)
 	f.splitAt("g", "p")
 	f.putInClass("a", "cold", 1)
-	f.putInClass("h", strings.Repeat("x", maxCountedClassNameSize+1), 1)
+	f.putInClass("h", longClass, 1)
 	f.putInClass("z", "cold", 1)
 	require.True(t, f.getUsageWithClasses().LacksStorageClasses())
 }

@@ -132,6 +132,7 @@ func (b *bucketWriter) addUsage(key string, change *usage) {
 	b.usage.add(change)
 	if b.usage.classes.isOverflowed && b.usage.current.count+b.usage.noncurrent.count == 0 {
 		b.usage.classes = classBreakdown{}
+		b.discardClassRows()
 	}
 	b.modified = true
 	if t := b.transfer; b.isDividing() && key >= t.boundary {

@@ -35,6 +35,7 @@ import (
 //	release     shifted key, 0x00, release      none; see release.go
 //	progress    one byte                        migrationRecord, or see advanceCompletionCursor
 //	progress    "o", one byte                   a long list of the bucketRecord; see overflow_row.go
+//	progress    "s", storage class              its totals; see class_rows.go
 //	partition   shifted start, 0x00, keyspace,  a record without an object key, of a partition
 //	            and the suffix of that          other than the first
 //	change      span time, ordinal              changeChunk
@@ -98,6 +99,7 @@ var (
 	completionCursorLayout = keyLayout{progressKeyspace, "c", 0}
 	migrationLayout        = keyLayout{progressKeyspace, "m", 0}
 	overflowLayout         = keyLayout{progressKeyspace, "o", 1}
+	classRowLayout         = keyLayout{progressKeyspace, "s", anySize}
 )
 
 // encodeKey returns the storage key up to its remainder.

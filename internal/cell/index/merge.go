@@ -83,6 +83,7 @@ func (b *bucketWriter) addRecord(upper *bucketReader, scope Scope, sides [2]Merg
 	}
 	ranges = append(ranges, upperRanges...)
 	b.recoveries = b.mergeRecoveries(upper)
+	b.discardClassRows()
 	b.addCombinedFields(&upper.bucketRecord)
 	b.end, b.modified = upper.end, true
 	b.lastDisownedChunk = max(b.lastDisownedChunk, upper.lastDisownedChunk)
@@ -111,6 +112,7 @@ func (b *bucketWriter) deleteRecord() {
 	b.deleteRestoreRows()
 	b.storeFloors(changeFloors{ranges: make([]changeFloor, 1)})
 	b.storeMergedRanges(nil)
+	b.discardClassRows()
 	b.bucketRecord, b.modified = bucketRecord{}, false
 }
 

@@ -84,7 +84,7 @@ type bucketMigration struct {
 
 	renamedRows                        []rowKeys
 	expiredCompletions, abandonedParts [][]byte
-	// countedRowCount limits the rows by which the step advances classCursor. That needs no condition.
+	// countedRowCount limits the rows by which the step advances a count of classes. That needs no condition.
 	countedRowCount int
 }
 
@@ -106,6 +106,9 @@ func (e *Evaluator) ApplyMigration(transaction kv.Transaction, protocolVersion u
 		}
 		if err == nil {
 			err = bucket.applyClassCount(step.buckets[i].countedRowCount)
+		}
+		if err == nil && protocolVersion >= classRowsProtocolVersion {
+			err = bucket.countClassRows(step.buckets[i].countedRowCount)
 		}
 		if err != nil {
 			return fmt.Errorf("migrate routing key %v: %w", step.buckets[i].start, err)

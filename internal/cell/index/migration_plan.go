@@ -25,7 +25,8 @@ const seekCost = 8
 
 // migrationPlanner builds one MigrationStep.
 type migrationPlanner struct {
-	remaining MigrationLimits
+	protocolVersion uint32
+	remaining       MigrationLimits
 	// spanTime has the meaning of bucketWriter.spanTime.
 	spanTime time.Duration
 	bucket   bucketReader
@@ -35,9 +36,11 @@ type migrationPlanner struct {
 // PlanMigration returns the next step for the buckets in span, all of which view must hold.
 // spanTime must not exceed the difference of Scope.Time and Scope.SkippedTime for any later write.
 func PlanMigration(
-	view kv.Reader, span routing.Span, spanTime time.Duration, limits MigrationLimits,
+	view kv.Reader, span routing.Span, spanTime time.Duration, protocolVersion uint32, limits MigrationLimits,
 ) (*MigrationStep, error) {
-	p := migrationPlanner{remaining: limits, spanTime: spanTime, bucket: bucketReader{reader: view}}
+	p := migrationPlanner{
+		remaining: limits, spanTime: spanTime, protocolVersion: protocolVersion, bucket: bucketReader{reader: view},
+	}
 	step := &MigrationStep{}
 	continueAtBucket := func() {
 		step.Remaining = cmp.Or(step.Remaining, new(routing.NewSpan(p.bucket.getStart(), span.End())))
@@ -50,7 +53,7 @@ func PlanMigration(
 			continueAtBucket()
 			return kv.ErrStopScan
 		}
-		if p.bucket.isMigrated() {
+		if p.bucket.isMigrated() && !p.mayCountClassRows() {
 			p.remaining.ScanCount--
 			return nil
 		}

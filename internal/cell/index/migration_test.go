@@ -20,7 +20,7 @@ var (
 
 func (f *fixture) planMigrationOf(span routing.Span, limits MigrationLimits) *MigrationStep {
 	f.evaluator.Flush(f.store)
-	step, err := PlanMigration(f.store, span, f.scope.Time, limits)
+	step, err := PlanMigration(f.store, span, f.scope.Time, f.scope.ProtocolVersion, limits)
 	require.NoError(f.t, err)
 	return step
 }
@@ -35,7 +35,7 @@ func (f *fixture) applyMigration(step *MigrationStep) {
 
 // runMigrationRound does what a leader does for one span. It calls each of afterStep after every step.
 func (f *fixture) runMigrationRound(limits MigrationLimits, afterStep ...func()) (stepCount int) {
-	f.scope.ProtocolVersion = peerpb.ProtocolV5
+	f.scope.ProtocolVersion = max(f.scope.ProtocolVersion, peerpb.ProtocolV5)
 	for remaining := new(routing.FullSpan); remaining != nil; stepCount++ {
 		step := f.planMigrationOf(*remaining, limits)
 		f.applyMigration(step)

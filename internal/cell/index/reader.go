@@ -76,7 +76,11 @@ func answerGetBucket(b bucketReader, scope Scope, _ *cellindexv1.GetBucketReques
 func answerGetBucketUsage(
 	b bucketReader, _ Scope, _ *cellindexv1.GetBucketUsageRequest,
 ) (*cellindexv1.Response, error) {
-	return b.describeUsage(new(usageReply)).Envelope(), nil
+	response, err := b.describeUsage(new(usageReply))
+	if err != nil {
+		return nil, err
+	}
+	return response.Envelope(), nil
 }
 
 func answerListParts(b bucketReader, _ Scope, request *cellindexv1.ListPartsRequest) (*cellindexv1.Response, error) {

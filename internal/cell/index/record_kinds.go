@@ -220,6 +220,13 @@ var recordKinds = []*recordKind{
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{
+		name: "class row", layout: classRowLayout,
+		minProtocolVersion: classRowsProtocolVersion, order: perPartition,
+		onDeletion: keptOnDeletion, // An empty bucket has none.
+		onRestore:  notRestored, onExport: notExported, onImport: notImported,
+		verifyRecords: skipVerification, countRecords: countNoRecords,
+	},
+	{
 		// The rules of the kind in its suffix apply to each record.
 		name: "partition row", layout: keyLayout{partitionKeyspace, "", anySize},
 		minProtocolVersion: orderedRowsProtocolVersion, order: perPartition,

@@ -91,6 +91,8 @@ func populateOverflowRows(t *testing.T) recordsByKind {
 		f.splitAt(strconv.Itoa(i))
 	}
 	f.mergeAll()
+	f.putInClass("k", longClass, 1)
+	f.countAllClassRows()
 	cell, _ := f.findPartition("")
 	return cell.readRecords()
 }

@@ -68,6 +68,7 @@ func (e *Evaluator) ApplyRepair(transaction kv.Transaction, scope Scope, repair 
 	}
 	bucket.hasBeenSplit, bucket.end, bucket.usage = true, partition.EndKey, repair.counted
 	bucket.restartUnfinishedClassCount()
+	bucket.discardClassRows()
 	bucket.transfer, bucket.firstKeyedIDChunk = &garbageTransfer{transferProgress: pruning}, 1
 	bucket.isUnpublished = bucket.start == "" && bucket.end != ""
 	bucket.deleteInnerRecords()

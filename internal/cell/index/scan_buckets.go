@@ -11,6 +11,9 @@ import (
 // maxScannedRecordCount bounds the work of a page, which also steps over deleted buckets.
 const maxScannedRecordCount = 4 * maxPageSize
 
+// classRowScanCost ends a page once it has read maxPageSize class rows.
+const classRowScanCost = maxScannedRecordCount / maxPageSize
+
 // parseScanPosition returns the whole buckets that remain to be scanned. A cursor is the next routing key.
 func parseScanPosition(request *cellindexv1.ScanBucketsRequest) (routing.Span, error) {
 	span, err := parseOptionalSpan(request.Span)
@@ -49,7 +52,7 @@ func answerScanBuckets(
 		return response.Envelope(), nil
 	}
 	limit, recordCount := min(int(cmp.Or(request.MaxBuckets, maxPageSize)), maxPageSize), 0
-	var bucket bucketReader
+	bucket := bucketReader{reader: view}
 	var unused []scannedReply
 	err = kv.Scan(view, encodeSpanRange(bucketKeyspace, listed), func(storageKey, value []byte) error {
 		if err := bucket.decodeScanned(storageKey, value); err != nil || bucket.start != "" {
@@ -64,8 +67,12 @@ func answerScanBuckets(
 			if len(unused) == 0 {
 				unused = make([]scannedReply, min(len(response.Buckets)+1, maxScannedReplyCount))
 			}
-			response.Buckets = append(response.Buckets, bucket.describeScanned(request, isSplit, &unused[0]))
-			unused = unused[1:]
+			scanned, err := bucket.describeScanned(request, isSplit, &unused[0])
+			if scanned.Usage != nil && bucket.classRowCursor == finalClassCursor {
+				recordCount += cmp.Or(len(scanned.Usage.StorageClasses), maxPageSize) * classRowScanCost
+			}
+			response.Buckets, unused = append(response.Buckets, scanned), unused[1:]
+			return err
 		}
 		return nil
 	})
@@ -86,7 +93,7 @@ type scannedReply struct {
 // describeScanned returns a message in reply. Its three strings share an allocation.
 func (b *bucketReader) describeScanned(
 	request *cellindexv1.ScanBucketsRequest, isSplit bool, reply *scannedReply,
-) *cellindexv1.ScannedBucket {
+) (_ *cellindexv1.ScannedBucket, err error) {
 	const typicalTextSize = 192
 	text := string(b.id().appendText(append(append(make([]byte, 0, typicalTextSize), b.account...), b.name...)))
 	scanned, nameEnd := &reply.bucket, len(b.account)+len(b.name)
@@ -98,7 +105,7 @@ func (b *bucketReader) describeScanned(
 	case isSplit:
 		scanned.NeedsUsageSum = true
 	default:
-		scanned.Usage = b.describeUsage(&reply.usage)
+		scanned.Usage, err = b.describeUsage(&reply.usage)
 	}
-	return scanned
+	return scanned, err
 }

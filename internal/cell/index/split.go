@@ -176,6 +176,7 @@ func (e *Evaluator) FinishSplit(transaction kv.Transaction, scope Scope, split *
 	// No collector holds an ID without a key, so all records can have the key in theirs.
 	lower.transfer, lower.firstKeyedIDChunk, lower.confirmedHistoryID = nil, 1, scope.HistoryID
 
+	lower.discardClassRows()
 	upper.bucketRecord, upper.modified = lower.bucketRecord, true
 	if err := cmp.Or(lower.divideFeed(upper), lower.divideMergedRanges(upper)); err != nil {
 		return err

@@ -89,7 +89,7 @@ func BenchmarkMigration(b *testing.B) {
 		require.NoError(b, f.pebble.Flush())
 		for remaining := new(routing.FullSpan); remaining != nil; stepCount++ {
 			view, startTime := f.pebble.NewView(), time.Now()
-			step, err := PlanMigration(view, *remaining, 0, longStepLimits)
+			step, err := PlanMigration(view, *remaining, 0, peerpb.CurrentProtocol, longStepLimits)
 			view.Close()
 			require.NoError(b, err)
 			planTime := time.Now()

@@ -74,6 +74,9 @@ func (b *bucketWriter) applyVersionChanges(key string, changes ...versionChange)
 		if err := b.writeRows(key, &changes[i]); err != nil {
 			return err
 		}
+		if err := b.updateClassRows(key, &changes[i]); err != nil {
+			return err
+		}
 		b.updateUsage(key, &changes[i])
 	}
 	if b.feed.isEnabled {

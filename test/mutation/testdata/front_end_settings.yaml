@@ -30,9 +30,21 @@ ScanRepeatsASplitBucket:
 
 UncountedVersionIsChangedInItsOwnClass:
   package: internal/cell/index
-  original: '(b.classCursor != "" && string(b.encodeEntryKey(key, target)) >= b.classCursor)'
-  replacement: '(b.classCursor != "" && string(b.encodeEntryKey(key, target)) > b.classCursor)'
+  original: 'return string(b.encodeEntryKey(key, target)) < cursor'
+  replacement: 'return string(b.encodeEntryKey(key, target)) <= cursor'
   tests: TestClassesOfAnUpgradedBucketAreCountedDuringWrites
+
+SplitKeepsTheClassRows:
+  package: internal/cell/index
+  original: lower.discardClassRows()
+  replacement: ''
+  tests: TestClassRowsAreCountedAgainAfterSplitsMergesAndRepairs
+
+MergeKeepsTheClassRows:
+  package: internal/cell/index
+  original: b.discardClassRows() b.addCombinedFields(
+  replacement: b.addCombinedFields(
+  tests: TestClassRowsAreCountedAgainAfterSplitsMergesAndRepairs
 
 RelocationKeepsTheCountedClass:
   package: internal/cell/index
