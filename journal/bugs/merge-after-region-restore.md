@@ -2,7 +2,7 @@
 
 **Found** by the random test of restores, once it had restores of cells and regions: 8 of 20 seeds with a split bucket failed.
 
-**Symptom.** After `init --from-backup` and a merge of two partitions, `bucket restore` to a time between the two asked for `--accept-unverified-locations`, although no recovery had followed that time.
+**Symptom.** After `init --from-backup`, a merge of two partitions and a verified recovery, `bucket restore` to a time before the merge asked for `--accept-unverified-locations`.
 
 **Cause.** Each span started a [lineage](../release-limit.md) of its own, named by its resume time. A merge keeps the higher of two, so the earlier states of the other partition no longer matched.
 

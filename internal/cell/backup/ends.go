@@ -148,9 +148,10 @@ func (r *Region) ListLosses(ctx context.Context, ends []End) ([]*Loss, error) {
 	mapLoss, mapErr := r.findMapLoss(ctx, ends)
 	losses := []*Loss{forkLoss, mapLoss}
 	for _, end := range ends {
-		if end.Loss != nil && end.Point != nil {
+		if end.Loss != nil && end.pointWithCopies == nil {
 			end.Loss = new(*end.Loss)
-			end.Loss.Description += " (and any bucket that has since moved into it, if no other cell has a copy)"
+			end.Loss.Description += " (a bucket that has since moved into it can return to its state before that " +
+				"move, or be lost)"
 		}
 		losses = append(losses, end.Loss)
 	}

@@ -3,12 +3,14 @@ package simulation
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 func TestRegionRestoreTakesTheSpanOfAnUnmappedCellFromItsFormerOwner(t *testing.T) {
@@ -61,6 +63,35 @@ func TestRegionRestoreTakesAMovedBucketFromItsFormerOwner(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRepeatedRegionRestoreTakesAPartitionFromItsFormerOwner(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := newSplitProbe(startRestoreProbe(region, time.Hour))
+		p.putBothKeys("old")
+		p.operator.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
+		p.putBothKeys("new")
+		p.waitForBackup()
+		moved := slices.IndexFunc(p.operator.listPartitions(), func(r routing.Route) bool { return r.Cell != p.source })
+		p.wipeRegion()
+		require.NoError(t, os.RemoveAll(p.listBlobs(p.destination.String(), "snapshots")[0]))
+		p.pool = p.newPool(p.newEndpoint("operator"))
+
+		request := p.newRestoreRegionRequest(p.store)
+		err := p.initializeFromBackup(request)
+		require.ErrorContains(t, err, "can return to its state before that move")
+		for range 2 {
+			require.NoError(t, p.initializeWithNamedLosses(request))
+			region.WaitUntilHealthy()
+		}
+		p.reconnect()
+		versions := p.readModel().Versions
+		require.Equal(t, "old", versions[[]string{"a", "z"}[moved]][0].ETag)
+		require.Equal(t, "new", versions[[]string{"z", "a"}[moved]][0].ETag)
+		p.putBothKeys("later")
+		p.requireBothKeys("later")
+	})
 }
 
 func (p restoreProbe) putLargeObjects(count int) {

@@ -84,6 +84,9 @@ func TestTimeBeforeAMergeInARestoredRegionNeedsNoFlag(t *testing.T) {
 	t.Parallel()
 	Run(t, separateCells, func(t *testing.T, region *Region) {
 		p, _ := startSplitProbe(region, time.Hour)
+		for i, machine := range p.Machines { // The two cells then resume at different span times.
+			machine.StepClock(time.Duration(i) * time.Millisecond)
+		}
 		p.wipeRegion()
 		p.restoreRegion()
 		p.WaitUntilHealthy()
@@ -95,6 +98,12 @@ func TestTimeBeforeAMergeInARestoredRegionNeedsNoFlag(t *testing.T) {
 		target := p.putBothKeys("restored")
 		p.operator.runOperation(cellindexv1.Operation_MERGE_BUCKET, "m")
 		p.putBothKeys("merged")
+		p.source = p.operator.listPartitions()[0].Cell
+		p.waitForBackup()
+		survivor, others := p.stopFollower()
+		p.destroyAndRestart(others)
+		p.recoverCellFrom(p.source, survivor.Name)
+		p.waitForBackup()
 		require.NoError(t, p.restoreBucket(target))
 		p.requireBothKeys("restored")
 	})
