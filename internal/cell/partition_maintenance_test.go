@@ -22,6 +22,9 @@ func TestChangeOfOwnershipStartsTheMaintenanceOfItsOwnPartitionsOnly(t *testing.
 	for i := 1; i < partitionCount; i++ {
 		previous = split(previous, fmt.Sprintf("%03d", i))
 	}
+	require.True(t, split(previous, "050a").KeepsPartition(previous, routing.Position{Key: key, ObjectKey: "051"}))
+	require.False(t, split(previous, "050a").KeepsPartition(previous, routing.Position{Key: key, ObjectKey: "050"}))
+	require.False(t, ownership.NewState(1).KeepsPartition(previous, routing.Position{Key: key}))
 	require.Len(t, listChangedPartitions(nil, previous), partitionCount)
 	require.Equal(t, []routing.Position{{Key: key, ObjectKey: "050"}, {Key: key, ObjectKey: "050a"}},
 		listChangedPartitions(previous, split(previous, "050a")))

@@ -122,11 +122,13 @@ func (e *entry) setState(writer kv.Writer, next *ownership.State) error {
 		abandonTables(writer, move)
 		deleteSpans(writer, next.ListUnusedSpans(move)...)
 	}
+	previous := e.state
 	e.state = next
 	e.journal.trackMoves(next)
 	// Another cell may have changed the buckets of a span.
 	e.buckets.Invalidate(index.Revision(e.sequence))
-	e.offers.Invalidate(index.Revision(e.sequence))
+	e.offers.InvalidateKeys(index.Revision(e.sequence),
+		func(position routing.Position) bool { return !next.KeepsPartition(previous, position) })
 	e.evaluator.InvalidateDeliveries()
 	return writeMessage(writer, ownershipKey, next.Proto())
 }

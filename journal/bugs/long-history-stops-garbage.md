@@ -32,6 +32,7 @@ search for records of format 1, which can cover records that are not yet due. Th
 | An index from location to version | Each write of a part would write a second row |
 
 **Cost.** The buckets after such a key wait for its scan, once per pass: about 12 s for 50 million parts. A leader keeps up to 8
-searches of about 5 MiB. A further one waits for a slot. A change of the cell's ownership or leader restarts them.
+searches of about 5 MiB. A further one waits for a slot. An election, a split or a merge in the cell restarts them. So did every move and import at first,
+until a tester noted that frequent ones could starve a search. Those now restart only the searches of their own bucket.
 
 **Tests.** `internal/cell/index/history_search_test.go`, and `TestLongScanEndsWithItsTimeout`.

@@ -188,3 +188,22 @@ func TestPageChecksTheRecordsThatFollowAHistorySearch(t *testing.T) {
 	f.putObject("k", "referenced")
 	require.Equal(t, []string{"first", "second", "third"}, f.listGarbageLocations())
 }
+
+func TestHistorySearchOutlastsOnlyTheChangesOfOtherBuckets(t *testing.T) {
+	f := newFixture(t)
+	f.enableVersioning()
+	for _, location := range []string{"first", "second"} {
+		f.deleteObject("k", f.putObject("k", location))
+	}
+	f.addLongHistory()
+	routingKey := f.getBucketScope().Key
+	f.isOverdue = true
+	for callCount, recordCount := 0, 0; recordCount == 0; callCount++ {
+		require.Less(t, callCount, 20)
+		f.scope.Offers.invalidateBucket(f.scope.Revision, routingKey.Next())
+		recordCount = len(f.executeRequest(&pb.FetchGarbageRequest{MaxRecords: 1}).GetFetchGarbage().Records)
+	}
+	require.Len(t, f.scope.Offers.historySearches, 1)
+	f.scope.Offers.invalidateBucket(f.scope.Revision, routingKey)
+	require.Empty(t, f.scope.Offers.historySearches)
+}

@@ -256,7 +256,7 @@ func (e *Evaluator) PrepareImport(transaction kv.Transaction, scope Scope, i *Bu
 		next, i.preparation = i.stored, nil
 	}
 	if bucket.usage.garbage.count > 0 {
-		scope.Offers.Invalidate(scope.Revision)
+		scope.Offers.invalidateBucket(scope.Revision, bucket.routingKey)
 	}
 	bucket.deleteImportedVersions()
 	bucket.exists, bucket.modified = false, true

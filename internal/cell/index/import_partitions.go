@@ -113,7 +113,7 @@ func (b *bucketWriter) beginPartitionImport(begun *peerpb.ImportState) {
 	b.setBaseSequence(&record, b.minIdentifier, b.identifierClass)
 	b.deleteImportedVersions()
 	b.writeImport(&record)
-	b.offers.Invalidate(b.revision)
+	b.offers.invalidateBucket(b.revision, b.routingKey)
 }
 
 // BeginImport hides a split bucket in its first partition. It returns ErrNeedsClosing, and writes nothing, unless

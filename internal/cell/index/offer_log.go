@@ -61,10 +61,23 @@ func hashLocation(routingKey routing.Key, location []byte) locationHash {
 
 // Invalidate rejects the pages read before revision, because a move or an import bypasses the OfferLog.
 func (l *OfferLog) Invalidate(revision Revision) {
+	l.InvalidateKeys(revision, func(routing.Position) bool { return true })
+}
+
+func (l *OfferLog) invalidateBucket(revision Revision, routingKey routing.Key) {
+	l.InvalidateKeys(revision, func(position routing.Position) bool { return position.Key == routingKey })
+}
+
+// InvalidateKeys is Invalidate for a change of the object keys that isChanged selects. The search of another key
+// continues, because it can take longer than the interval between two such changes.
+func (l *OfferLog) InvalidateKeys(revision Revision, isChanged func(routing.Position) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.recent, l.minRevision, l.searches, l.watches = l.recent[:0], revision, nil, nil
-	l.historySearches, l.lastRevision = nil, max(l.lastRevision, revision)
+	l.lastRevision = max(l.lastRevision, revision)
+	l.historySearches = slices.DeleteFunc(l.historySearches, func(search *historySearch) bool {
+		return isChanged(routing.Position{Key: search.routingKey, ObjectKey: search.key})
+	})
 }
 
 // addOffer does nothing if l is nil.

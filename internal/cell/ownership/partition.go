@@ -20,6 +20,14 @@ func (s *State) FindPartition(position routing.Position) (partition Record, isOw
 	return partition, true
 }
 
+// KeepsPartition reports whether s and previous both own position, in the same partition, epoch and history.
+func (s *State) KeepsPartition(previous *State, position routing.Position) bool {
+	before, wasOwned := previous.FindPartition(position)
+	after, isOwned := s.FindPartition(position)
+	return wasOwned && isOwned && before.Span == after.Span && before.Epoch == after.Epoch &&
+		before.HistoryID == after.HistoryID
+}
+
 // Split makes boundary the start of a partition. It changes nothing if it is one.
 func (s *State) Split(boundary routing.Position) (*State, error) {
 	partition, err := s.requirePartition(boundary)
