@@ -201,4 +201,5 @@ The entries on single bugs have [their own index](bugs/README.md).
 | [structure-cost](structure-cost.md) | What protocol version 5 costs the request path | |
 | [capacity-evidence](capacity-evidence.md) | Measuring the capacity requirements | |
 | [real-links](real-links.md) | The new request path and partitions on real machines | |
+| [dense-at-the-limits](dense-at-the-limits.md) | A zone's loss and a cold restart on slow disks, after the fixes of the reads | |
 | [peak-and-deep](peak-and-deep.md) | The full region's rate, a billion objects, a power loss, and more data than memory on real machines | |

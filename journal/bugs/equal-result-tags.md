@@ -24,4 +24,6 @@ shared cores. A first version shared an iterator that was not inlined, and took 
 
 **Tests.** `TestResultsOfManyPartitionsSurviveEqualTags` has about 15 pairs of equal tags. `TestRandomDeleteObjectsApplyEachEntryOnce` repeats random batches across
 splits, merges, moves, old maps and faults. It has too few calls to meet equal tags. Variants with 48 and 80 partitions and thousands of calls did not end within 7 and 4
-minutes of a simulation, the first also with the earlier code, and were dropped. The case itself repeats 24,000 calls in 32 partitions.
+minutes of a simulation, the first also with the earlier code, and were dropped.
+`TestThousandsOfRepeatedDeletionsTakeEffectOnceWhilePartitionsChange` therefore runs on processes, behind the `long` tag: 6,000 random batches, each sent twice, in 64 partitions during 111
+splits, merges and moves. About 9 pairs of equal tags are expected. It passed in 513 s, and failed on the nodes of cc5e1e73 at call 119.
