@@ -8,7 +8,7 @@ call between nodes was listed. `TestOperationsFinishWhileEachCommitTakesSeconds`
 | Bucket restore, release of garbage, cell recovery | finishes | finishes | finishes |
 | `garbage pause` and `resume` | finishes | finishes | names cells as pending |
 | Drain, maintenance | finishes | finishes | **does not finish** |
-| The dispute after a recovery | finishes | **never ended; fixed** | never ended; not run again |
+| The dispute after a recovery | finishes | **never ended; fixed** | never ended; fixed |
 | Move | **does not finish** | **does not finish** | **does not finish** |
 
 With syncs of 2 s a disk counts as stalled. `garbage resume` and a cell recovery failed there too. Imports, cutovers and region restores
@@ -26,8 +26,10 @@ a read barrier, and each attempt had 1 s, so the span stayed unavailable. The sa
 - A move gives its fence 1 s. Writes wait for five commits in sequence: the fence, the last batch, the handoff, the activation and their
   own. With commits of 1 s that exceeds the 5 s which a move may take from them, so such a move must wait. Between 0.5 and 1 s, a longer
   fence could work. That was not attempted.
-- Replicas probe their peers for 1 s, and an order of the control cell has 3 s for the search of the leader and its commit. The logs of
-  the maintenance at 1.2 s show that order's timeout. The cause of the stalled drain was not confirmed. No fix was attempted.
+- Replicas probe their peers for 1 s, and an order of the control cell has 3 s for the search of the leader and its commit. With 3 and 8 s
+  instead, the drain and the maintenance finished at round trips of 1.2 s, in one run each. That was not kept: a restart and a round of the
+  control cell would wait that much longer for each silent node, which is the far more common fault. A fix should add the round trip that
+  `peer.SlowLinkMeter` measures, as `status` does. It was not built. `garbage pause` has 5 s, with attempts of 2 s.
 
 A deletion's closed state was also reopened after a fixed 1 s, which a deletion that needs two commits can exceed. That was found by
 reading. The wait now grows with the duration of the closing.
