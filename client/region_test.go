@@ -122,6 +122,8 @@ type fakeNode struct {
 	// replyDelay postpones the replies to calls, but not those to pings.
 	replyDelay time.Duration
 	probeDelay time.Duration
+	// queueDelay is the value of Reply.queue_delay_milliseconds.
+	queueDelay time.Duration
 	// forwardDelay postpones the replies to the calls and probes that the node forwards.
 	forwardDelay time.Duration
 	// checkCount counts the term checks, and checkDelay postpones their answers.
@@ -305,7 +307,7 @@ func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
 			recipient = n.region.findNode(cmp.Or(n.state.LeaderAddress, n.address))
 		}
 		reply := &callpb.Reply{Id: received.Id, Cell: received.Cell, Hot: recipient.hot, ProxyAddress: n.proxyAddress}
-		reply.Saturated = recipient.saturated
+		reply.Saturated, reply.QueueDelayMilliseconds = recipient.saturated, uint32(recipient.queueDelay.Milliseconds())
 		recipient.handleCall(received, reply)
 		if reply.Replica != nil && recipient != n {
 			reply.Replica = reply.Replica.CloneVT()

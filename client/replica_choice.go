@@ -110,10 +110,15 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 	return cmp.Or(s.drawReplicaLocked(c, maxFollowerLatency), leader)
 }
 
-// isLeaderTheBottleneckLocked reports whether the leader is hot or saturated, and depends on no single follower.
+// isLeaderTheBottleneckLocked reports whether the leader is hot or saturated, and no follower can be the cause:
+// its reads wait in its own queue, or it depends on no single follower.
 func (s *session) isLeaderTheBottleneckLocked() bool {
-	if leader := s.search.leader.member; !leader.load.isHot(s.now) && !s.isSaturatedLocked(leader) {
+	leader := s.search.leader.member
+	if !leader.load.isHot(s.now) && !s.isSaturatedLocked(leader) {
 		return false
+	}
+	if leader.load.isQueueing {
+		return true
 	}
 	answeringCount := 0
 	for _, m := range s.search.members {

@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
@@ -36,6 +37,8 @@ type replicaLoad struct {
 	timedSendTime time.Duration
 	// hotEndTime is when the replica's report that it is hot expires.
 	hotEndTime time.Duration
+	// isQueueing is true if the latest read was refused, or spent most of its time in the replica's own queue.
+	isQueueing bool
 }
 
 func (l *replicaLoad) isHot(now time.Duration) bool { return now < l.hotEndTime }
@@ -45,6 +48,16 @@ func (l *replicaLoad) recordReply(reply *callpb.Reply, now time.Duration) {
 	if reply.Hot {
 		l.hotEndTime = now + hotReportLifetime
 	}
+}
+
+// recordReadReply takes a reply of the replica itself, and reports whether that has refused the read.
+func (l *replicaLoad) recordReadReply(reply *callpb.Reply, latency, now time.Duration) (isRefused bool) {
+	isRefused = reply.Error.GetReason() == cellindexv1.Error_OVERLOADED
+	if isRefused {
+		l.addSample(max(latency, refusalLatency), now)
+	}
+	l.isQueueing = isRefused || time.Duration(reply.QueueDelayMilliseconds)*time.Millisecond > latency/2
+	return isRefused
 }
 
 func (l *replicaLoad) isTiming(now time.Duration) bool {

@@ -57,10 +57,8 @@ func (s *session) handleAttemptReplyLocked(reply *callpb.Reply) {
 		sent.member.load.recordReply(reply, s.now)
 		sent.member.checks.recordSaturation(reply, s.now)
 	}
-	isRefused := reply.Error.GetReason() == cellindexv1.Error_OVERLOADED && c.isObjectRead && !reply.ProxyFailed
-	if isRefused {
-		sent.member.load.addSample(max(s.now-sent.sendTime, refusalLatency), s.now)
-	}
+	isRefused := c.isObjectRead && !reply.ProxyFailed &&
+		sent.member.load.recordReadReply(reply, s.now-sent.sendTime, s.now)
 	s.updateProxyLocked(sent, reply)
 	s.checkBacklogLocked(sent, reply)
 	if isResult && c.isObjectRead {

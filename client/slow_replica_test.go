@@ -134,6 +134,21 @@ func TestClient_SpreadsReadsEvenlyOverReplicasThatAreAllHot(t *testing.T) {
 	})
 }
 
+func TestClient_SharesReadsWithTheLastFollowerOfALeaderThatQueuesThem(t *testing.T) {
+	const readCount, replyDelay = 1500, 200 * time.Millisecond
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		nodes := region.cells[1].nodes
+		nodes[2].server.Stop()
+		region.updateState(func() {
+			nodes[0].hot, nodes[0].queueDelay = true, replyDelay*3/4
+			nodes[0].replyDelay, nodes[1].replyDelay = replyDelay, replyDelay
+		})
+		measureOpenLoop(t, c, account, readCount, 5*time.Millisecond)
+		require.InDelta(t, readCount/2, c.Stats().FollowerReads, readCount/10)
+	})
+}
+
 // The leader's latency is the client's mean, so no read is hedged.
 func TestClient_ReturnsToItsFollowersWhileOnlyTheLeaderStaysSlow(t *testing.T) {
 	const readCount, interval = 1000, 20 * time.Millisecond
