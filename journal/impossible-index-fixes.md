@@ -1,7 +1,7 @@
 # Bugs of the index that no fix can remove
 
 Each proof gives two histories that no reachable process can tell apart, and in which the right answers differ. The first two were
-argued earlier by someone else, and the attempts to refute them were made on paper. The others are new, and nobody else has checked them yet.
+argued earlier by someone else, and the attempts to refute them were made on paper. The others are new. An independent tester has tried to refute all five, and the verdicts are at the end.
 
 ## import-of-freed-or-shared-locations
 
@@ -55,11 +55,19 @@ frees live bytes in the second, so it leaks in the first.
 
 **Proof.** `ResolveLocation` has a deadline a day ahead, and no history ID. In one history the write belonged to a lost history with a fast clock. In
 the other, a caller of the present history has chosen that deadline, got `DEADLINE_TOO_FAR_AHEAD`, and will succeed tomorrow. Or the write has
-committed in a successor of this leader, which does not know yet that it was discarded. `UNREFERENCED` is right only in the first. So the call is refused, and
-names the field that decides it.
+committed in a successor of this leader, which does not know yet that it was discarded. `UNREFERENCED` is right only in the first. `PENDING` is safe, but hides
+the leak for years, so the call is refused and names the field that decides it.
 
 ## missing-bucket-keeps-bytes
 
 **Proof.** A recovery has lost a bucket or a partition as a whole. In one history the operator imports it tomorrow from an export, and in the other
 no export exists. Until then every process is the same, and the bytes are the only copy of the data. So they are kept. The same holds for a write of a
 history of which no state survives in a partition that was once lost: nothing shows whether that history preceded the loss.
+
+## The tester's verdicts
+
+| Proof | Verdict |
+|---|---|
+| `import-of-freed-or-shared-locations`, `request-id-reuse-undetected` | They hold |
+| `demotion-drops-garbage`, `missing-bucket-keeps-bytes` | They hold only for an automatic fix. An operator's confirmation separates the histories, and a command that frees those bytes after one was not built. The manual has the steps by hand |
+| `label-without-history-id` | The first refusal had no remedy for a write of the first history, whose ID really is 0. `FirstHistoryID` now states that, and the gateway sends it |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -160,7 +161,8 @@ func (c collector) resolveLabel(ctx context.Context, name string, unresolved lab
 func (l label) newResolveRequest(location string) *cellindexv1.ResolveLocationRequest {
 	return &cellindexv1.ResolveLocationRequest{
 		Account: l.Account, Bucket: l.Bucket, BucketId: l.BucketID, Key: l.Key,
-		Location: []byte(location), WriteDeadline: l.CommitDeadline, HistoryId: l.HistoryID,
+		Location: []byte(location), WriteDeadline: l.CommitDeadline,
+		HistoryId: cmp.Or(l.HistoryID, cellindexv1.FirstHistoryID),
 	}
 }
 

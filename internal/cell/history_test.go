@@ -84,6 +84,10 @@ func TestWriteOfALostHistoryIsNotResolvedWithoutItsHistoryID(t *testing.T) {
 		first.requireSuccess(lost)
 		second := startRecovered(t, 1, effects, 0)
 		second.requireFailure(second.newResolution(lost, 0), cellindexv1.Error_INVALID_ARGUMENT)
+		second.resolveWrite(lost, cellindexv1.FirstHistoryID)
+		time.Sleep(3 * celltest.GarbageGracePeriod)
+		require.Equal(t,
+			cellindexv1.ResolveLocationResponse_UNREFERENCED, second.resolveWrite(lost, cellindexv1.FirstHistoryID))
 	})
 }
 

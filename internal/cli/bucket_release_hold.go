@@ -16,7 +16,8 @@ func newBucketReleaseHoldCommand(env *environment) *cobra.Command {
 	releaseHold := func(ctx context.Context, region *client.Client, address dataAddress) error {
 		if !isConfirmed {
 			return withExitCode(exitRefused, fmt.Errorf("release refused: %s would free bytes that %q can reference. "+
-				"Pass --confirm if neither that standby nor any copy of it has been or will be promoted",
+				"Pass --confirm if it has caught up with another source, or if neither it nor any copy of it has been "+
+				"or will be promoted",
 				address.formatBucket(), standby))
 		}
 		standbys, err := replication.ReleaseHold(ctx, region, address.account, address.bucket, standby)

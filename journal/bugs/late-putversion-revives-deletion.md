@@ -20,6 +20,8 @@ The first `PutVersion` of a version still stores it, also if `PutObject` had wri
 byte for byte how a user returns a version from an export, and it is no repetition. A delayed call is concurrent with the
 deletion until its `commit_deadline`, so either order is linearizable.
 
+A cutover copies no receipt, so a copier must not repeat its calls in the new owner.
+
 **Cost.** One more read and one more row, of the key, the version ID and about 35 bytes, for each `PutVersion` to an owner.
 No other method and no standby pays. A program that stores a removed version again must set `allow_deleted`.
 

@@ -7,7 +7,7 @@ partition have survived.
 |---|---|---|---|
 | `lost-partition-later-leaks` | One flag said that a partition had been lost, for all later histories, and after a merge for all keys | The record keeps the lost key range, and the last 16 histories in which it has existed since. Their writes are resolved | `TestLostPartitionResolvesTheWritesOfLaterHistoriesAndOtherKeys` |
 | `lost-partition-garbage` | A recovery from before a split leaves the upper keys' garbage in another partition's stream | The collector resolves all labels of a new history, so such a location is `UNREFERENCED`. It leaked only if the partition had nothing but garbage, and so counted as lost. A release row now shows that it was not | `TestLocationWhoseGarbageRecordARecoveryHasLostIsUnreferenced` |
-| `deleted-bucket-lost-writes` | The gateway could not tell a deleted bucket from a lost one, and saw no history of an absent one | The record keeps the first bucket that each history has deleted. `ResolveLocation` answers `is_bucket_known`, and the error of `GetBucket` has the history | `TestBucketThatIsDeletedAfterARecoveryStaysKnown`, `TestLostWriteIsFreedAlthoughItsBucketIsDeletedAndCreatedAgain` |
+| `deleted-bucket-lost-writes` | The gateway could not tell a deleted bucket from a lost one, and saw no history of an absent one | The record keeps the first bucket that the present history has deleted. `ResolveLocation` answers `is_bucket_known`, and the error of `GetBucket` has the history | `TestBucketThatIsDeletedAfterARecoveryStaysKnown`, `TestLostWriteIsFreedAlthoughItsBucketIsDeletedAndCreatedAgain` |
 | `label-without-history-id` | A deadline of a lost history can be years ahead | `INVALID_ARGUMENT` asks for the ID, with which the label is resolved. [No other answer is safe](../impossible-index-fixes.md#label-without-history-id) | `TestWriteOfALostHistoryIsNotResolvedWithoutItsHistoryID` |
 | `missing-bucket-keeps-bytes` | The bytes of a bucket that was lost as a whole are kept | [They must be](../impossible-index-fixes.md#missing-bucket-keeps-bytes) | `TestBytesOfALostBucketOutliveANewBucketWithItsName` |
 
@@ -15,6 +15,7 @@ partition have survived.
 |---|---|
 | Compare a write's deadline with the time of the loss | A lost history with a fast clock has later deadlines, so restorable bytes would be freed |
 | Let a history ID inherit bits from its predecessor | A false match frees live bytes, and merges mix two lineages |
+| Keep the deleted buckets of earlier histories too | Built first. A tester noted that a recovery can lose the restore of such a bucket, whose later writes an import still needs |
 | Treat every earlier bucket ID as deleted | A recovery can have lost a whole bucket between two that the record knows |
 
-**Cost.** Up to 300 bytes and two keys in the record of a partition that has been recovered, and 8 bytes in any other record with fields of protocol version 6.
+**Cost.** Up to 150 bytes and two keys in the record of a partition that has been recovered, and 8 bytes in any other record with fields of protocol version 6.

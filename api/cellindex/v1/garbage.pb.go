@@ -437,7 +437,8 @@ type ResolveLocationRequest struct {
 	Location []byte                 `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
 	// The commit_deadline of the PutObject, UploadPart or UpdateObjectLocation call.
 	WriteDeadline int64 `protobuf:"varint,6,opt,name=write_deadline,json=writeDeadline,proto3" json:"write_deadline,omitempty"`
-	// The history_id of that call. If it is omitted, a write_deadline that is too far ahead is INVALID_ARGUMENT.
+	// The history_id of that call, or 2^64 - 1 if that was 0. With 0, which can be an omission, a write_deadline that
+	// is too far ahead is INVALID_ARGUMENT after a recovery.
 	HistoryId     uint64 `protobuf:"fixed64,7,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -525,7 +526,7 @@ func (x *ResolveLocationRequest) GetHistoryId() uint64 {
 type ResolveLocationResponse struct {
 	state protoimpl.MessageState        `protogen:"open.v1"`
 	State ResolveLocationResponse_State `protobuf:"varint,1,opt,name=state,proto3,enum=cellindex.v1.ResolveLocationResponse_State" json:"state,omitempty"`
-	// With UNREFERENCED: the index has or has deleted the bucket with bucket_id. Otherwise a recovery can have lost
+	// With UNREFERENCED: the bucket with bucket_id has survived the last recovery. Otherwise a recovery can have lost
 	// that bucket as a whole, and an import can bring its locations back.
 	IsBucketKnown bool `protobuf:"varint,2,opt,name=is_bucket_known,json=isBucketKnown,proto3" json:"is_bucket_known,omitempty"`
 	unknownFields protoimpl.UnknownFields

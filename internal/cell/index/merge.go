@@ -82,7 +82,7 @@ func (b *bucketWriter) addRecord(upper *bucketReader, scope Scope, sides [2]Merg
 		return err
 	}
 	ranges = append(ranges, upperRanges...)
-	b.recoveries = b.mergeRecoveries(upper)
+	b.recoveries = b.mergeRecoveries(upper, scope.HistoryID, sides)
 	b.discardClassRows()
 	b.addCombinedFields(&upper.bucketRecord)
 	b.end, b.modified = upper.end, true

@@ -35,14 +35,13 @@ func (l identifierList) addID(id uint64) identifierList {
 	return binary.BigEndian.AppendUint64(slices.Clip(l[max(len(l)-8*(maxIdentifierListCount-1), 0):]), id)
 }
 
-// addSelectedIDs adds those of other for which isSelected returns true.
-func (l identifierList) addSelectedIDs(other identifierList, isSelected func(uint64) bool) identifierList {
+func (l identifierList) intersect(other identifierList) (common identifierList) {
 	for ; len(other) >= 8; other = other[8:] {
-		if id := binary.BigEndian.Uint64(other); isSelected(id) {
-			l = l.addID(id)
+		if id := binary.BigEndian.Uint64(other); l.contains(id) {
+			common = common.addID(id)
 		}
 	}
-	return l
+	return common
 }
 
 // lostRange has the keys to which hasLostAllRows applies.
@@ -55,24 +54,24 @@ type lostRange struct {
 // recoveryRecord is zero in a partition that has never been recovered.
 type recoveryRecord struct {
 	lost lostRange
-	// deletedGenerations has the first bucket that each recovered history has deleted. Only that one can have lost
-	// a write to the recovery. deletionHistoryID is the last of those histories.
-	deletedGenerations identifierList
-	deletionHistoryID  uint64
+	// deletedGeneration is the first bucket that the history with deletionHistoryID has deleted. Only that one can
+	// have lost a write to the recovery. In a later history, a restore of it can have been lost as a whole.
+	deletedGeneration, deletionHistoryID uint64
 }
 
 func (r *recoveryRecord) isZero() bool {
-	return len(r.lost.intactHistoryIDs) == 0 && len(r.deletedGenerations) == 0
+	return len(r.lost.intactHistoryIDs) == 0 && r.deletionHistoryID == 0
 }
 
 func (r *recoveryRecord) encode(buffer []byte) []byte {
 	buffer = appendField(appendField(buffer, r.lost.startKey), r.lost.endKey)
-	buffer = appendField(appendField(buffer, []byte(r.lost.intactHistoryIDs)), []byte(r.deletedGenerations))
+	buffer = appendInteger(appendField(buffer, []byte(r.lost.intactHistoryIDs)), r.deletedGeneration)
 	return appendInteger(buffer, r.deletionHistoryID)
 }
 
 func (d *decoder) readRecoveryRecord() recoveryRecord {
-	return recoveryRecord{lostRange{d.readString(), d.readString(), d.readField()}, d.readField(), d.readUnsigned()}
+	lost := lostRange{d.readString(), d.readString(), d.readField()}
+	return recoveryRecord{lost, d.readUnsigned(), d.readUnsigned()}
 }
 
 // getLostRange requires hasLostAllRows.
@@ -102,20 +101,24 @@ func (b *bucketReader) canPrecedeLossOfAllRows(key string, historyID uint64) boo
 
 func (b *bucketWriter) recordDeletedGeneration() {
 	if r := &b.recoveries; b.historyID != r.deletionHistoryID && b.protocolVersion >= recoveryRecordProtocolVersion {
-		r.deletedGenerations, r.deletionHistoryID = r.deletedGenerations.addID(b.generation), b.historyID
+		r.deletedGeneration, r.deletionHistoryID = b.generation, b.historyID
 	}
 }
 
 // isGenerationKnown is false for a bucket that a recovery can have lost as a whole.
-func (r *bucketRecord) isGenerationKnown(generation uint64) bool {
-	return generation == r.generation || r.recoveries.deletedGenerations.contains(generation)
+func (r *bucketRecord) isGenerationKnown(generation, historyID uint64) bool {
+	return (r.exists && generation == r.generation) ||
+		(historyID != 0 && r.recoveries.deletionHistoryID == historyID && r.recoveries.deletedGeneration == generation)
 }
 
 // mergeRecoveries returns the record of b and the following partition, before either is changed.
-func (b *bucketReader) mergeRecoveries(upper *bucketReader) recoveryRecord {
-	merged := b.recoveries
-	merged.deletedGenerations = merged.deletedGenerations.addSelectedIDs(upper.recoveries.deletedGenerations,
-		func(uint64) bool { return true })
+func (b *bucketReader) mergeRecoveries(upper *bucketReader, historyID uint64, sides [2]MergedSide) recoveryRecord {
+	merged := recoveryRecord{lost: b.recoveries.lost}
+	for i, side := range [...]recoveryRecord{b.recoveries, upper.recoveries} {
+		if side.deletionHistoryID != 0 && side.deletionHistoryID == sides[i].HistoryID {
+			merged.deletedGeneration, merged.deletionHistoryID = side.deletedGeneration, historyID
+		}
+	}
 	switch lower, higher := b.getLostRange(), upper.getLostRange(); {
 	case !upper.hasLostAllRows:
 	case !b.hasLostAllRows:
@@ -123,7 +126,7 @@ func (b *bucketReader) mergeRecoveries(upper *bucketReader) recoveryRecord {
 	default:
 		merged.lost = lostRange{
 			min(lower.startKey, higher.startKey), max(lower.endKey, higher.endKey),
-			identifierList(nil).addSelectedIDs(lower.intactHistoryIDs, higher.intactHistoryIDs.contains),
+			lower.intactHistoryIDs.intersect(higher.intactHistoryIDs),
 		}
 		if lower.endKey == "" || higher.endKey == "" {
 			merged.lost.endKey = ""

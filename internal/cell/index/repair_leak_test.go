@@ -66,9 +66,16 @@ func TestBucketThatIsDeletedAfterARecoveryStaysKnown(t *testing.T) {
 	}
 	survivingID, lostID := f.bucketID, replaceBucket()
 	f.recoverCell(0, earlier)
-	for range maxIdentifierListCount + 1 {
+	for range 2 {
 		require.True(t, isKnown(replaceBucket()))
 	}
 	require.True(t, isKnown(survivingID))
 	require.False(t, isKnown(lostID))
+	f.splitAt("m")
+	f.spans[1].historyID = 7
+	f.maintainPartitions()
+	f.mergeAll()
+	require.True(t, isKnown(survivingID))
+	f.recoverCell(0, f.copyCell(0))
+	require.False(t, isKnown(survivingID), "the recovery can have lost its restore")
 }

@@ -70,12 +70,13 @@ func resolveLocation(
 			return nil, err
 		}
 		response.State = cellindexv1.ResolveLocationResponse_UNREFERENCED
-		response.IsBucketKnown = bucket.isGenerationKnown(id.generation)
+		response.IsBucketKnown = bucket.isGenerationKnown(id.generation, scope.HistoryID)
 	case scope.HistoryID != 0 && request.HistoryId == 0 &&
 		request.WriteDeadline > int64(scope.ForeignHistoryTime+ownership.MaxDeadlineDistance):
 		// That of a lost history can be years ahead. Only its ID proves that the write cannot commit here.
 		return nil, newInvalidArgument("write_deadline is %d, which is more than %v ahead of the span time, and "+
-			"history_id is 0, expected that of the write", request.WriteDeadline, ownership.MaxDeadlineDistance)
+			"history_id is 0, expected that of the write, or %d if that was 0",
+			request.WriteDeadline, ownership.MaxDeadlineDistance, cellindexv1.FirstHistoryID)
 	}
 	return response.Envelope(), nil
 }
@@ -92,7 +93,8 @@ func (s Scope) convertWriteDeadline(request *cellindexv1.ResolveLocationRequest)
 
 // isOfOtherHistory uses the deadline of a request without a HistoryId.
 func (s Scope) isOfOtherHistory(request *cellindexv1.ResolveLocationRequest) bool {
-	if request.HistoryId == 0 {
+	// A recovery of protocol version 4 has kept the ID 0.
+	if request.HistoryId == 0 || (request.HistoryId == cellindexv1.FirstHistoryID && s.HistoryID == 0) {
 		return request.WriteDeadline < int64(s.ResumeTime)
 	}
 	return request.HistoryId != s.HistoryID

@@ -73,7 +73,7 @@ CutoverReturnsTheSourceOfAFormerOwner:
 
 LostBucketCountsAsDeleted:
   package: internal/cell/index
-  original: 'r.recoveries.deletedGenerations.contains(generation)'
+  original: 'r.recoveries.deletedGeneration == generation'
   replacement: 'generation < r.generation'
   tests: TestBucketThatIsDeletedAfterARecoveryStaysKnown
 
