@@ -31,7 +31,7 @@ Each needs a fix, a real attempt that failed, or a proof that no fix exists whic
 | `uncommitted-writes-choice` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#uncommitted-writes-choice). The survivor's log is the same whether the destroyed majority committed or overwrote the entry |
 | `unverified-restore-freed` | Impossible for a region, narrowed for a cell | [`unverified-restore-freed`](../docs/reference/known-issues.md#unverified-restore-freed), with [a proof](impossible-fixes.md#unverified-restore-freed) that nobody else has tried to refute. A recovery now reads the releases in the backup. Release limits on most nodes are untried |
 | `default-retention-too-long` | Fixed | Other nodes' clocks break the tie |
-| `slow-network-status` | Open | [`slow-network-status`](../docs/reference/known-issues.md#slow-network-status) |
+| `slow-network-status` | Fixed | [`status` says that a silent cell may serve, and connects over slow links](bugs/slow-network-status.md#second-fix). Its JSON `health` stays unavailable, for the alert |
 | `whole-disk-copy-continues-backup` | Impossible | [Proof, and attempts to refute it](impossible-fixes.md#whole-disk-copy-continues-backup). An identical copy of a stopped original is that original's restart |
 | `label-without-history-id` | Refused | The call names the missing field. [No other answer is safe](impossible-index-fixes.md#label-without-history-id), which nobody else has checked |
 | `demotion-drops-garbage` | Argued | Fixed for a canceled cutover. After an overwrite, [a third region can have the locations](impossible-index-fixes.md#demotion-drops-garbage) |

@@ -59,16 +59,27 @@ func printStatus(output io.Writer, region *cellindexv1.RegionStatus, showAll boo
 }
 
 func formatHeadline(region *cellindexv1.RegionStatus) string {
+	health, silentCells, effect := strings.ToUpper(status.FormatHealth(region.Health)), "", "are"
+	if silentCount := countIf(region.Cells, (*cellindexv1.CellStatus).GetMayServe); silentCount > 0 {
+		silentCells, effect = fmt.Sprintf(" and %d more may", silentCount), "may be"
+		isOutage := func(problem *cellindexv1.Problem) bool {
+			return problem.Severity == cellindexv1.Health_HEALTH_UNAVAILABLE
+		}
+		if countIf(region.Problems, isOutage) <= silentCount {
+			health += " OR UNREACHABLE"
+		}
+	}
 	headline := fmt.Sprintf(
-		"%s: %d of %d cells serve, %d of %d nodes answer",
-		strings.ToUpper(status.FormatHealth(region.Health)),
+		"%s: %d of %d cells serve%s, %d of %d nodes answer",
+		health,
 		countIf(region.Cells, (*cellindexv1.CellStatus).GetServing),
 		len(region.Cells),
+		silentCells,
 		countIf(region.Nodes, (*cellindexv1.NodeStatus).GetReachable),
 		len(region.Nodes),
 	)
 	if region.AffectedAccountFraction > 0 {
-		headline += fmt.Sprintf(", about %.1f%% of accounts are affected", 100*region.AffectedAccountFraction)
+		headline += fmt.Sprintf(", about %.1f%% of accounts %s affected", 100*region.AffectedAccountFraction, effect)
 	}
 	if calls := status.FindCalls(region.Calls, status.AllMethods); calls.GetFailedCallsPerSecond() > 0 {
 		headline += fmt.Sprintf(", %.2f%% of calls fail (%s)",

@@ -70,3 +70,18 @@ Cell overlap:        two cells share at most 0 nodes
 Add --all to list every cell and node.
 `, actual.String())
 }
+
+func TestHeadlineStatesOnlyAConfirmedOutageAsAFact(t *testing.T) {
+	outage := &cellindexv1.Problem{Severity: cellindexv1.Health_HEALTH_UNAVAILABLE}
+	region := &cellindexv1.RegionStatus{
+		Health: cellindexv1.Health_HEALTH_UNAVAILABLE, AffectedAccountFraction: 0.5,
+		Cells:    []*cellindexv1.CellStatus{{Serving: true}, {MayServe: true}},
+		Nodes:    []*cellindexv1.NodeStatus{{Reachable: true}, {}},
+		Problems: []*cellindexv1.Problem{outage},
+	}
+	require.Equal(t, "UNAVAILABLE OR UNREACHABLE: 1 of 2 cells serve and 1 more may, 1 of 2 nodes answer, "+
+		"about 50.0% of accounts may be affected", formatHeadline(region))
+
+	region.Cells, region.Problems = append(region.Cells, &cellindexv1.CellStatus{}), append(region.Problems, outage)
+	require.Contains(t, formatHeadline(region), "UNAVAILABLE: 1 of 3 cells serve and 1 more may,")
+}

@@ -53,3 +53,21 @@ loopback proxy that delayed both directions of the connections to it. The comman
 | One node gets 2.5 s | That node unreachable at 0 and 6 s; healthy at 12 s | 2.0 s, then 2.5 s |
 | Two voters of a cell are also paused | Those two unreachable, and their cell unavailable. At 0 s also a cell whose leader was one of them | 3.8 and 4.5 s, then 2.5 s |
 | The delay ends, and the pause continues | The same two and their cell | 0.8 s, then at most 38 ms |
+
+## Second fix
+
+An independent tester refuted the claim that the remainder has no fix. Within 2 s a slow and a dead link look alike, but `status` need not state the outage as a fact. And a node
+without a connection stayed unreachable only because of a constant timeout.
+
+**The statement.** A cell without a leader's report has `may_serve` if its silent voters, with those that follow one of them, are a majority. The headline then reads
+`UNAVAILABLE OR UNREACHABLE: 0 of 1 cells serve and 1 more may`, and the problem names both causes. `health`, the problem's code and severity, the metrics and all timeouts of a
+report are unchanged, so a real outage is reported and alerted as early as before. A new value of `health` would have hidden outages from scripts.
+
+**The connection.** If the node's pool has no open connection, the probe opens one in a second pool, which allows round trips of 5 s. Reports over a slow link use it. A report that
+fails at once now starts a probe too, because calls do so after a connection attempt has timed out. A longer timeout for every connection would delay the return of a healed network.
+
+**Cost.** A real loss of most voters has the same two-sided text, also if their ports refuse connections. Links that stay slow still raise the alert if no probe ends within
+its 15 s. Each `status` or scrape makes one more connection attempt to a dead node. Without a connection, the probe takes five to seven round trips.
+
+**Tests.** `TestStatusSaysThatACellMayServeJustAfterItsLinksSlowDown` replaces the expected failure. `TestStatusOpensConnectionsOnASlowNetwork` has round trips of 2.4 and 4.5 s,
+without TLS. This fix was not run on real processes.

@@ -30,7 +30,7 @@ const (
 	Health_HEALTH_HEALTHY Health = 1
 	// The cell serves, but a voter is unhealthy.
 	Health_HEALTH_DEGRADED Health = 2
-	// No leader is in contact with a majority of the cell's voters.
+	// No leader reports that it is in contact with a majority of the cell's voters. See CellStatus.may_serve.
 	Health_HEALTH_UNAVAILABLE Health = 3
 )
 
@@ -632,8 +632,11 @@ type CellStatus struct {
 	Calls         []*CallSummary `protobuf:"bytes,17,rep,name=calls,proto3" json:"calls,omitempty"`
 	// The account with the most OVERLOADED calls, if there are any.
 	OverloadingAccount string `protobuf:"bytes,18,opt,name=overloading_account,json=overloadingAccount,proto3" json:"overloading_account,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The observer has not seen the cell serve, but the voters that did not answer in time could be serving.
+	// Slow or broken links to the observer look like an outage.
+	MayServe      bool `protobuf:"varint,19,opt,name=may_serve,json=mayServe,proto3" json:"may_serve,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -790,6 +793,13 @@ func (x *CellStatus) GetOverloadingAccount() string {
 		return x.OverloadingAccount
 	}
 	return ""
+}
+
+func (x *CellStatus) GetMayServe() bool {
+	if x != nil {
+		return x.MayServe
+	}
+	return false
 }
 
 type CellReplicaStatus struct {
@@ -1329,7 +1339,7 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\rFailureImpact\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05cells\x18\x02 \x03(\tR\x05cells\x12)\n" +
-	"\x10account_fraction\x18\x03 \x01(\x01R\x0faccountFraction\"\x8a\x05\n" +
+	"\x10account_fraction\x18\x03 \x01(\x01R\x0faccountFraction\"\xa7\x05\n" +
 	"\n" +
 	"CellStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
@@ -1352,7 +1362,8 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"has_counts\x18\x0f \x01(\bR\thasCounts\x12%\n" +
 	"\x0erefuses_writes\x18\x10 \x01(\bR\rrefusesWrites\x12/\n" +
 	"\x05calls\x18\x11 \x03(\v2\x19.cellindex.v1.CallSummaryR\x05calls\x12/\n" +
-	"\x13overloading_account\x18\x12 \x01(\tR\x12overloadingAccount\"\x82\x02\n" +
+	"\x13overloading_account\x18\x12 \x01(\tR\x12overloadingAccount\x12\x1b\n" +
+	"\tmay_serve\x18\x13 \x01(\bR\bmayServe\"\x82\x02\n" +
 	"\x11CellReplicaStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +

@@ -219,6 +219,7 @@ func (m *CellStatus) CloneVT() *CellStatus {
 	r.HasCounts = m.HasCounts
 	r.RefusesWrites = m.RefusesWrites
 	r.OverloadingAccount = m.OverloadingAccount
+	r.MayServe = m.MayServe
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -766,6 +767,9 @@ func (this *CellStatus) EqualVT(that *CellStatus) bool {
 		}
 	}
 	if this.OverloadingAccount != that.OverloadingAccount {
+		return false
+	}
+	if this.MayServe != that.MayServe {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1530,6 +1534,18 @@ func (m *CellStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayServe {
+		i--
+		if m.MayServe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.OverloadingAccount) > 0 {
 		i -= len(m.OverloadingAccount)
@@ -2399,6 +2415,9 @@ func (m *CellStatus) SizeVT() (n int) {
 	l = len(m.OverloadingAccount)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MayServe {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4326,6 +4345,26 @@ func (m *CellStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OverloadingAccount = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayServe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayServe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -105,6 +105,8 @@ func (c *CellView) evaluate() *cellindexv1.CellStatus {
 		}
 	}
 
+	cell.MayServe = !cell.Serving && c.mayHaveSilentLeader(cell)
+
 	load, contents := c.Leader.GetCell().GetLoad(), c.Leader.GetCell().GetContents()
 	cell.CallsPerSecond = load.GetReadsPerSecond() + load.GetWritesPerSecond()
 	cell.BucketCount, cell.ObjectCount = contents.GetBucketCount(), contents.GetObjectCount()
@@ -130,6 +132,21 @@ func (c *CellView) hasActiveMajority() bool {
 		}
 	}
 	return activeCount > len(voters)/2
+}
+
+// mayHaveSilentLeader reports whether a voter without a report can lead a majority.
+func (c *CellView) mayHaveSilentLeader(cell *cellindexv1.CellStatus) bool {
+	silentCount, followerCount := 0, 0
+	for _, node := range cell.Voters {
+		leader := c.Descriptor.FindMember(c.Replicas[node].GetStatus().GetLeaderReplicaId())
+		switch {
+		case c.nodeReports[node] == nil:
+			silentCount++
+		case leader != nil && c.nodeReports[leader.Node] == nil:
+			followerCount++
+		}
+	}
+	return silentCount+followerCount > len(cell.Voters)/2
 }
 
 // listMembers trusts only the descriptor of a serving cell. Any other can be that of a former

@@ -97,9 +97,9 @@ func findCellProblems(cells []*CellView) (problems []*cellindexv1.Problem) {
 		if !cell.Status.Serving {
 			if cell.ID == routing.ControlCell {
 				addProblem(degraded, "control_unavailable",
-					"repairs, drains and moves wait, and calls are unaffected: "+describeVoters(cell))
+					describeOutage(cell, "repairs, drains and moves wait, and calls are unaffected"))
 			} else {
-				addProblem(unavailable, "cell_unavailable", "no leader has a majority: "+describeVoters(cell))
+				addProblem(unavailable, "cell_unavailable", describeOutage(cell, "no leader has a majority"))
 			}
 			continue
 		}
@@ -123,6 +123,14 @@ func findCellProblems(cells []*CellView) (problems []*cellindexv1.Problem) {
 		}
 	}
 	return problems
+}
+
+// describeOutage states effect as a fact only if the reports show it.
+func describeOutage(cell *CellView, effect string) string {
+	if cell.Status.MayServe {
+		effect = "the links to its voters are slow or broken, or " + effect
+	}
+	return effect + ": " + describeVoters(cell)
 }
 
 // describeDamage returns "" unless a running replica of cell has damaged files.

@@ -125,6 +125,7 @@ func TestLeaderWithoutAMajorityDoesNotServe(t *testing.T) {
 		"replica_suspect cell-001: replica 2 on node-4 is suspect: checksum mismatch",
 	}, formatProblems(region))
 	require.InDelta(t, 0.75, region.AffectedAccountFraction, 1e-9)
+	require.False(t, region.Cells[0].MayServe)
 }
 
 func TestDeadControlCellOnlyDegradesTheRegion(t *testing.T) {

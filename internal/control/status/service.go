@@ -52,8 +52,15 @@ func (s *Service) observeNodes(ctx context.Context, maxTimeout time.Duration) (S
 			startTime := time.Now()
 			ctx, cancel := context.WithTimeout(ctx, reportTimeout+getRoundTrip(node))
 			defer cancel()
+			if getRoundTrip(node) > 0 {
+				var err error
+				if connection, err = s.SlowLinks.GetConnection(node.Address); err != nil {
+					return nil, err
+				}
+			}
 			report, err := requestReport(ctx, connection, node, routingMap.RegionID(), request)
-			if time.Since(startTime) >= peer.SlowRoundTrip {
+			// A call fails at once after the timeout of a connection attempt.
+			if err != nil || time.Since(startTime) >= peer.SlowRoundTrip {
 				s.SlowLinks.ReportSlowCall(node)
 			}
 			return report, err

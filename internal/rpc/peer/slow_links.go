@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -16,6 +18,8 @@ const (
 	SlowRoundTrip = time.Second
 	// MaxSlowRoundTrip is the longest with which a cell keeps its leader. A node with a longer one counts as silent.
 	MaxSlowRoundTrip = 5 * time.Second
+	// slowConnectionTimeout covers the handshakes of TCP, TLS and HTTP/2, the check of the version, and one call.
+	slowConnectionTimeout = 5 * MaxSlowRoundTrip
 	// roundTripValidity outlasts the interval between two scrapes.
 	roundTripValidity = 30 * time.Second
 )
@@ -24,10 +28,11 @@ const (
 // link from a silent node, which one timeout cannot. It sends nothing while all calls are fast,
 // and is safe for concurrent use.
 type SlowLinkMeter struct {
-	pool   *transport.Pool
-	ctx    context.Context
-	cancel context.CancelFunc
-	probes sync.WaitGroup
+	// slowPool serves the nodes to which pool has no connection.
+	pool, slowPool *transport.Pool
+	ctx            context.Context
+	cancel         context.CancelFunc
+	probes         sync.WaitGroup
 
 	mutex sync.Mutex
 	// links is keyed by address.
@@ -43,7 +48,7 @@ type linkState struct {
 
 // NewSlowLinkMeter returns a meter that the caller must close before pool.
 func NewSlowLinkMeter(pool *transport.Pool) *SlowLinkMeter {
-	m := &SlowLinkMeter{pool: pool, links: map[string]linkState{}}
+	m := &SlowLinkMeter{pool: pool, slowPool: pool.NewSlowLinkPool(MaxSlowRoundTrip), links: map[string]linkState{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m
 }
@@ -67,23 +72,40 @@ func (m *SlowLinkMeter) ReportSlowCall(node routing.Node) {
 }
 
 // measureRoundTrip returns 0 unless two consecutive calls succeed and are both slow. The
-// first is also slow if it opens the connection, or if the node resumes from a pause.
+// first is also slow if the node resumes from a pause.
 func (m *SlowLinkMeter) measureRoundTrip(address string) time.Duration {
-	connection, err := m.pool.Get(address)
+	connection, err := m.GetConnection(address)
+	if err == nil && connection.GetState() != connectivity.Ready {
+		err = m.checkHealth(connection, slowConnectionTimeout)
+	}
 	if err != nil {
 		return 0
 	}
 	shortest := MaxSlowRoundTrip
 	for range 2 {
 		startTime := time.Now()
-		ctx, cancel := context.WithTimeout(m.ctx, MaxSlowRoundTrip)
-		_, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-		cancel()
+		err := m.checkHealth(connection, MaxSlowRoundTrip)
 		if shortest = min(shortest, time.Since(startTime)); err != nil || shortest < SlowRoundTrip {
 			return 0
 		}
 	}
 	return shortest
+}
+
+func (m *SlowLinkMeter) checkHealth(connection *grpc.ClientConn, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(m.ctx, timeout)
+	defer cancel()
+	_, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return err
+}
+
+// GetConnection returns the connection of the pool if it is open, and otherwise one that a slow link can open.
+func (m *SlowLinkMeter) GetConnection(address string) (*grpc.ClientConn, error) {
+	connection, err := m.pool.Get(address)
+	if err != nil || connection.GetState() == connectivity.Ready {
+		return connection, err
+	}
+	return m.slowPool.GetAndRedial(address)
 }
 
 // EstimateRoundTrips returns a function that gives the round trip of a slow link, and 0 for a fast or silent
@@ -114,4 +136,5 @@ func (m *SlowLinkMeter) Close() {
 	m.cancel()
 	m.mutex.Unlock()
 	m.probes.Wait()
+	m.slowPool.Close()
 }

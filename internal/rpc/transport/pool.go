@@ -82,9 +82,17 @@ func NewSlowRedialPool(dialer Dialer) *Pool {
 	pool.redialsSlowly = true
 	pool.options = append(pool.options, grpc.WithConnectParams(grpc.ConnectParams{
 		Backoff:           backoff.Config{BaseDelay: handshakeTimeout, Multiplier: 1, MaxDelay: handshakeTimeout},
-		MinConnectTimeout: 3 * MaxRoundTrip, // TCP, TLS and HTTP/2 each take a round trip.
+		MinConnectTimeout: 3 * max(MaxRoundTrip, dialer.DialTimeout), // TCP, TLS and HTTP/2 each take a round trip.
 	}))
 	return pool
+}
+
+// NewSlowLinkPool returns an empty NewSlowRedialPool with the dialer of p, which can connect over longer round trips.
+// p itself gives up sooner, so that it finds a healed network sooner.
+func (p *Pool) NewSlowLinkPool(maxRoundTrip time.Duration) *Pool {
+	dialer := p.dialer
+	dialer.DialTimeout = maxRoundTrip
+	return NewSlowRedialPool(dialer)
 }
 
 // Get returns the connection to address. It performs no I/O. The caller must

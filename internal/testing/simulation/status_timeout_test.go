@@ -2,17 +2,20 @@ package simulation
 
 import (
 	"context"
+	"net"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/peer"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // Until the first late answer has arrived, no observer can tell the slow links from the partition of the next test.
@@ -115,13 +118,65 @@ func fetchFirstCell(t *testing.T, region *Region, observer *Machine) *cellindexv
 	return regionStatus.Cells[0]
 }
 
-func TestKnownIssueStatusCallsACellUnavailableJustAfterItsLinksSlowDown(t *testing.T) {
+func TestStatusSaysThatACellMayServeJustAfterItsLinksSlowDown(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
-		observer := region.ControlMachines()[0]
-		links := ListLinks(ListHosts(region.DataMachines()...), ListHosts(observer))
-		region.DegradeLinks(links, faultnet.Conditions{Delay: 2400 * time.Millisecond})
-		isServing := fetchFirstCell(t, region, observer).Serving
-		require.Zero(t, newBulkWriter(region).countFailedPuts(1, 0, time.Second))
-		knownissue.ExpectFailure(t, "slow-network-status", !isServing)
+		observer, writer := region.ControlMachines()[0], newBulkWriter(region)
+		service := cellindexv1.NewStatusServiceClient(region.Connect(observer))
+		for _, slowMachines := range [][]*Machine{region.WaitForVoters(faultedCell)[:1], region.DataMachines()} {
+			links := ListLinks(ListHosts(slowMachines...), ListHosts(observer))
+			restore := region.DegradeLinks(links, faultnet.Conditions{Delay: 2400 * time.Millisecond})
+			observed, err := service.GetStatus(t.Context(), &cellindexv1.GetStatusRequest{})
+			require.NoError(t, err)
+			require.True(t, observed.Cells[0].MayServe)
+			index := slices.IndexFunc(observed.Problems, func(problem *cellindexv1.Problem) bool {
+				return problem.Code == "cell_unavailable"
+			})
+			require.Contains(t, observed.Problems[index].Message, "the links to its voters are slow or broken, or ")
+			require.Zero(t, writer.countFailedPuts(1, 0, time.Second))
+			restore()
+			time.Sleep(time.Minute) // The measured round trips expire.
+		}
 	})
+}
+
+// slowDialNetwork adds the round trip of the TCP handshake, which faultnet.Conditions do not delay.
+type slowDialNetwork struct {
+	*faultnet.Endpoint
+	roundTrip time.Duration
+}
+
+func (n slowDialNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if !concurrent.Sleep(ctx, n.roundTrip) {
+		return nil, ctx.Err()
+	}
+	return n.Endpoint.Dial(ctx, address)
+}
+
+func TestStatusOpensConnectionsOnASlowNetwork(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2400 * time.Millisecond, 4500 * time.Millisecond} {
+		Run(t, Config{}, func(t *testing.T, region *Region) {
+			endpoint := region.newEndpoint("observer")
+			pool := transport.NewPool(transport.Dialer{Network: slowDialNetwork{endpoint, roundTrip}})
+			defer pool.Close()
+			service := status.Service{
+				Maps: mapstore.Open(mapstore.Config{}), Pool: pool, SlowLinks: peer.NewSlowLinkMeter(pool),
+			}
+			defer service.SlowLinks.Close()
+			mapSource := region.Machines[0].getAddress()
+			require.NoError(t, service.Maps.RefreshFrom(t.Context(), region.newPool(endpoint), mapSource))
+			links := ListLinks(ListHosts(region.Machines...), []string{"observer"})
+			region.DegradeLinks(links, faultnet.Conditions{Delay: roundTrip})
+			fetchStatusAndWait := func() *cellindexv1.RegionStatus {
+				observed, err := service.GetStatus(t.Context(), &cellindexv1.GetStatusRequest{})
+				require.NoError(t, err)
+				time.Sleep(6 * roundTrip)
+				return observed
+			}
+			require.True(t, fetchStatusAndWait().Cells[0].MayServe)
+			for range 3 {
+				observed := fetchStatusAndWait()
+				require.Empty(t, observed.Problems, "round trip %s", roundTrip)
+			}
+		})
+	}
 }
