@@ -24,17 +24,19 @@
 256 KiB. They hold versions and uploads of 10,000 parts with keys and locations of 1 KiB, a key with 5 million parts, and 100,000 uploads in each of two
 partitions. Three nodes have a budget of 1 GiB. Nodes and callers shared four cores and a tmpfs with other work. CI runs a small state with 64 calls.
 
-The first run had the new exchange and the continued check of garbage, and none of the other changes. The second had all, but not the later limit on waiting reads and
-the [separate batches](bugs/flood-delays-neighbors.md). No call of another account failed in either.
+The first run had the new exchange and the continued check of garbage, and none of the other changes. The second had those too. The third also had the
+[limits on waiting calls](bugs/split-settings-unavailable.md) and the [separate batches](bugs/flood-delays-neighbors.md). No call of another account failed in any.
 
-| Slowest call of another account, s | First run | Second run |
-|---|---|---|
-| `CompleteMultipartUpload` | 5.1 | 0.08 |
-| `PutBucketVersioning`, `PutObjectLockConfiguration`, `PutBucketChangeFeed` | 1.5, 1.9, 2.2 | 0.15, 0.19, 0.21 |
-| `PutBucketStandby`, with a checkpoint of 1 MiB | 2.8 | 2.6 |
-| `DeleteObjects` | 1.2 | 2.2 |
-| Any other | 1.7 | 1.1 |
-| Highest resident memory, MiB | **1,057** | 973 |
+| Slowest call of another account, s | First run | Second | Third |
+|---|---|---|---|
+| `CompleteMultipartUpload` | 5.1 | 0.08 | 0.07 |
+| `PutBucketVersioning`, `PutObjectLockConfiguration`, `PutBucketChangeFeed` | 1.5, 1.9, 2.2 | 0.15, 0.19, 0.21 | 0.14, 0.19, 0.09 |
+| `PutBucketStandby`, with a checkpoint of 1 MiB | 2.8 | 2.6 | 1.5 |
+| `DeleteObjects` | 1.2 | 2.2 | 0.7 |
+| Any other | 1.7 | 1.1 | 1.8 |
+| Highest resident memory, MiB | **1,057** | 973 | 989 |
+| Work after the last call, s | 2.4 | 1.2 | 2.3 |
 
 The first run exceeded the budget by up to 3% in three floods of writes. The cause was not found, so no change can be said to have fixed it.
-The work had ended within 2.4 and 1.2 s of the last call. Under their own floods, the import calls succeeded only 1 to 100 times per second; that was not examined.
+Under their own floods, the import calls were answered only 1 to 120 times per second; that was not examined. In the third run, 19% of the flooding
+`DeleteBucket` calls timed out, and none before. That is probably the limit of 256 waiting calls.
