@@ -32,7 +32,8 @@ write, and B loses power. B, C and every witness that has not heard of the write
 | The client remembers its last index | It protects that client's reads, and no other's |
 | Wait for A after every power loss | It breaks P6 in history 2 |
 
-The attempts did refute a neighboring claim: damage to one block of the last write [can be told from a torn write](bugs/lost-last-record.md).
+The attempts did refute a neighboring claim: damage to one block of the last write [can be told from a torn write](bugs/lost-last-record.md). An independent tester of the log
+refuted another: a second sync per write would detect damage to any number of its blocks. That is a trade-off which the project has declined, and no impossibility.
 
 ## late-copy-not-served
 

@@ -39,7 +39,7 @@ func (e End) FindRelease(state kv.Batch) error {
 func (e End) FindReleaseAfter(incarnation uint64, state kv.Batch) error {
 	last, err := cell.ParseLastEntryTime(state)
 	for _, m := range e.marks {
-		if err == nil && m.Incarnation == incarnation && m.hasReleasedAfter(incarnation, last) {
+		if err == nil && m.hasReleasedAfter(incarnation, last) {
 			return fmt.Errorf("the backup shows that the cell has released its garbage until %s, after the state",
 				FormatTime(m.ReleasedTime.ToTime()))
 		}

@@ -41,15 +41,17 @@ func (c replicaCopy) findLastCommittedIndex(end *peerpb.RestorePoint) uint64 {
 	return max(c.CommitIndex, min(c.LastIndex, end.LastIndex))
 }
 
-// compareWithBackup sets Summary.NewerBackup, unless the backup is known to end within the most complete replica.
+// compareWithBackup sets backupEnd. It sets Summary.NewerBackup unless the backup is known to end within the most
+// complete replica.
 func (p *Restart) compareWithBackup(ctx context.Context) {
-	if p.state.replica == nil || p.state.replica.Archive != "" {
+	if p.state.replica == nil {
 		return
 	}
 	id := p.inventory.cell
 	latest, _ := p.inventory.findMostCompleteCopy("")
 	end, err := p.region.findBackupEnd(ctx, p.inventory)
 	switch p.backupEnd = end; {
+	case p.state.replica.Archive != "": // It is meant to replace later states.
 	case err != nil:
 		p.Summary.NewerBackup = fmt.Sprintf("the backup of %s can be newer than the replica, and is unreadable: %v",
 			id, err)

@@ -58,7 +58,7 @@ type Restart struct {
 	ownership     ownership.Recovery
 	undatedCopies routing.SpanSet
 	verdict       locationcheck.Verdict
-	// backupEnd is zero unless the source is a replica, and the backup is readable.
+	// backupEnd is zero unless the source is a replica or an archive, and the backup is readable.
 	backupEnd cellbackup.End
 	// Fence sets these. wallClock is corrected by the other nodes.
 	wallClock func() time.Time

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/control/recovery"
 )
 
 func TestReplicaWithALongerDiscardedLogIsOlderThanTheBackup(t *testing.T) {
@@ -90,6 +91,25 @@ func TestRecoveryWithoutTheControlCellReadsTheReleasesInTheBackup(t *testing.T) 
 		p.destroyAndRestart(append(others, p.ControlMachines()...))
 
 		_, request := p.planRecovery("")
+		request.AcceptUnverifiedLocations = true
+		_, err := p.requestRecovery(request)
+		require.ErrorContains(t, err, freedFlag)
+	})
+}
+
+func TestRecoveryOfAnArchiveReadsTheReleasesInTheBackup(t *testing.T) {
+	t.Parallel()
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		p.removeGracePeriod()
+		p.putETag("freed")
+		p.waitForBackup()
+		p.archiveMajority()
+		p.reconnect()
+		p.putETag("current")
+		p.WaitUntil("the location is delivered", func(*cellindexv1.RegionStatus) bool { return p.countGarbage() == 1 })
+
+		_, request := p.planRecovery(recovery.NewestArchive)
 		request.AcceptUnverifiedLocations = true
 		_, err := p.requestRecovery(request)
 		require.ErrorContains(t, err, freedFlag)
