@@ -170,6 +170,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 | [cost-of-bug-fixes](cost-of-bug-fixes.md) | What the fixes of protocol version 6 cost | |
 | [changed-tests](changed-tests.md) | A judgement of the tests that were changed after a failure, and of those that fail now and then | |
 | [older-bugs](older-bugs.md) | The state of 34 older losses, wrong answers and leaks | |
+| [impossible-fixes](impossible-fixes.md) | Why no fix exists for eight of them, and the attempts to refute that | |
 | [bufconn-stale-deadline](bufconn-stale-deadline.md) | A test network failed reads after a cleared deadline | |
 | [recovery-test](recovery-test.md) | An independent test of release limits, restarts and histories: five finds, and the runs without one | |
 | [settings-and-migration-tests](settings-and-migration-tests.md) | Independent tests of the ordered settings and of the migration by object key | |

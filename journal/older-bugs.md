@@ -2,7 +2,7 @@
 
 At cc5e1e73 the README said that no known bug loses data, while the journal and the manual had these 34 ways to lose data, answer wrongly or leak bytes.
 Each needs a fix, a real attempt that failed, or a proof that no fix exists which someone else has tried to refute. **Open** has had none of those yet.
-**Argued** has an argument that nobody has tried to refute.
+**Argued** has an argument that nobody has tried to refute. **Impossible** has a proof that has survived such attempts.
 
 | Name | State | Detail |
 |---|---|---|
