@@ -20,8 +20,8 @@ HistoryIDIsNotStored:
 
 OmittedHistoryIDEndsAWrite:
   package: internal/cell/index
-  original: request.HistoryId == 0 ||
-  replacement: ''
+  original: 's.HistoryID == 0 || request.HistoryId == 0 ||'
+  replacement: 's.HistoryID == 0 ||'
   test_package: internal/cell
   tests: TestWriteOfALostHistoryIsResolvedAfterTheGracePeriod
 
