@@ -79,3 +79,19 @@ func TestBucketThatIsDeletedAfterARecoveryStaysKnown(t *testing.T) {
 	f.recoverCell(0, f.copyCell(0))
 	require.False(t, isKnown(survivingID), "the recovery can have lost its restore")
 }
+
+func TestOmittedHistoryIDShortensNoDeadline(t *testing.T) {
+	f := newSplitFixture(t)
+	f.recoverCell(0, f.copyCell(0))
+	f.scope.Time += time.Hour
+	f.scope.ForeignHistoryTime = f.scope.Time - time.Second
+	for historyID, expected := range map[uint64]pb.ResolveLocationResponse_State{
+		0: pb.ResolveLocationResponse_PENDING, pb.FirstHistoryID: pb.ResolveLocationResponse_UNREFERENCED,
+	} {
+		response := f.executeRequest(&pb.ResolveLocationRequest{
+			BucketId: f.bucketID, Key: "k", Location: []byte("A"), HistoryId: historyID,
+			WriteDeadline: int64(f.scope.Time + time.Minute),
+		})
+		require.Equal(t, expected, response.GetResolveLocation().State)
+	}
+}

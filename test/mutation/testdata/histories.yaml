@@ -22,8 +22,7 @@ OmittedHistoryIDEndsAWrite:
   package: internal/cell/index
   original: 's.HistoryID == 0 || request.HistoryId == 0 ||'
   replacement: 's.HistoryID == 0 ||'
-  test_package: internal/cell
-  tests: TestWriteOfALostHistoryIsResolvedAfterTheGracePeriod
+  tests: TestOmittedHistoryIDShortensNoDeadline
 
 RecoveredSpanMovesToProtocolV4:
   package: internal/cell
