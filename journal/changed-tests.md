@@ -9,7 +9,7 @@ those changes judged them.
 |---|---|---|
 | `pause-test-waits-3s` | **Weaker:** the wait hid a lost pause | The wait is gone, and [the bug is fixed](bugs/pause-lost-with-replicas.md) |
 | `span-time-assertion-dropped` | **Weaker** | The time that goes back is the expected failure `span-time-goes-back` |
-| `slow-network-status-test` | **Weaker:** it omitted the first 10 s | Those are the expected failure `slow-network-status` |
+| `slow-network-status-test` | **Weaker:** it omitted the first 10 s | `TestStatusSaysThatACellMayServeJustAfterItsLinksSlowDown` now covers them |
 | `scan-test-seeds-halved` | **Weaker** | It has its four seeds and its count again, in 6 s with the race detector |
 | `feed-fault-test-relaxed` | It was weaker | It has its 40 faults again. A merge implies a split, and the old check at the end asked the control cell, which forgets operations. Neither version requires a split during a fault |
 | `simulated-pause-shortened` | The simulation is wrong at 3 s | At 3 s it fails, with elections. Six SIGSTOPs of 3 s of all six real processes, under 300 calls/s, caused no election and failed none of 10,752 calls. No test of CI covers 3 s |
