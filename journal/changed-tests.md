@@ -24,12 +24,13 @@ those changes judged them.
 
 The last seven verdicts are from reading the tests or their journal entries, without a run.
 
-Three later changes were read by a developer who had not made them:
+These later changes were read by a developer who had not made them:
 
 | Test | Change | Verdict |
 |---|---|---|
 | `TestInterruptedAndOppositeCutoversNeverGiveTwoOwners` | It interrupts within a measured cutover, instead of 150 ms | Stricter. The fixed window no longer reached the demotion |
 | `TestNoRecoveryMakesAFormerSourceAnOwner/archive` | Its setup accepts freed locations | Right. With a grace period of 1 ms that refusal is correct, and no assertion has changed |
+| `overload_test.go` of the background budget | A queue model with failing calls replaces the table of shares | Right. The shares were those of the removed controller. The bound on the backlog stays, and a split at 95% must now fail no call |
 | Two tests of an unmapped cell | They damage the earlier snapshots | Right. The restore now finds a copy in them, and these tests need a span without one |
 
 ## Intermittent failures

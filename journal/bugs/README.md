@@ -20,6 +20,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [audit-omits-request](audit-omits-request.md) | An unknown field hid a request from the audit log |
 | [audit-omits-undecoded-call](audit-omits-undecoded-call.md) | A call that was refused before its decoding had no audit record |
 | [authority-with-byte-order-mark](authority-with-byte-order-mark.md) | An appended authority was skipped silently |
+| [backlog-fails-unlucky-clients](backlog-fails-unlucky-clients.md) | A short backlog fails the calls of a few clients |
 | [backup-end-lacked-release](backup-end-lacked-release.md) | The record of a backup's end lacked the release |
 | [backup-ends-within-restore](backup-ends-within-restore.md) | A backup that ends within a bucket restore |
 | [backup-gap](backup-gap.md) | An outage of the store left a gap in the backup |
@@ -72,6 +73,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [deleted-last-segments](deleted-last-segments.md) | A restore did not notice deleted last segments |
 | [deleted-retirement](deleted-retirement.md) | A restore did not notice a deleted retirement or fork |
 | [deletion-part-ranges](deletion-part-ranges.md) | The parts of a `DeleteObjects` had no range of keys |
+| [deletion-rescans-results](deletion-rescans-results.md) | Each part of a `DeleteObjects` rescanned the results of the others |
 | [descriptor-limit](descriptor-limit.md) | Active clients still use up the file descriptors |
 | [dev-test-readiness](dev-test-readiness.md) | A test required `/readyz` of every node as soon as `dev` was ready |
 | [disable-hides-successor](disable-hides-successor.md) | `backup disable` hid the next backup from the other side of a partition |
@@ -128,12 +130,14 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [first-partition-loses-steps](first-partition-loses-steps.md) | A restore exited 0 although its first partition had lost steps |
 | [first-write-slow-disks](first-write-slow-disks.md) | A client's first write needed two commits |
 | [flood-below-capacity](flood-below-capacity.md) | A flood on pinned cores |
+| [flood-delays-neighbors](flood-delays-neighbors.md) | A flood delays the cell's other accounts |
 | [follower-outage-moves-control-leader](follower-outage-moves-control-leader.md) | A control follower's own outage made it the leader |
 | [follower-truncates-unshipped-log](follower-truncates-unshipped-log.md) | A follower dropped entries that the backup lacked |
 | [foreign-node-registers](foreign-node-registers.md) | Nodes of a lost region registered with the restored one |
 | [foreign-rate-limit](foreign-rate-limit.md) | One account's rate limit failed another's calls |
 | [forged-overload-report](forged-overload-report.md) | A client could report another account as overloading |
 | [forgotten-activation](forgotten-activation.md) | A span needed `cell repair-spans` after a forgotten activation |
+| [forgotten-split-hides-restore](forgotten-split-hides-restore.md) | A recovery to before a split hid that a partition lacked a restore |
 | [form-without-final-line-end](form-without-final-line-end.md) | A POST upload without a final CRLF got 400 |
 | [former-member-hides-voters](former-member-hides-voters.md) | A former member's descriptor hid the voters of a cell that was down |
 | [former-witness-counts](former-witness-counts.md) | A former witness counts as evidence |
@@ -207,6 +211,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [lagging-voter-keeps-slow-leader](lagging-voter-keeps-slow-leader.md) | A slow leader stayed while a voter caught up on large entries |
 | [large-entries](large-entries.md) | A large log entry caused elections |
 | [large-write-ids](large-write-ids.md) | An export with large write IDs could not be imported |
+| [largest-entry-election](largest-entry-election.md) | A completion that omitted most parts logged all of them |
 | [late-commit-after-outage](late-commit-after-outage.md) | A generated deadline that outlasted its call |
 | [late-putversion-revives-deletion](late-putversion-revives-deletion.md) | A repeated `PutVersion` brought back a deleted version |
 | [late-timeouts](late-timeouts.md) | Calls ended after their timeout |
@@ -231,8 +236,10 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [lost-last-record](lost-last-record.md) | A damaged last record, or a lost segment with one record, passed for a torn write |
 | [lost-partition-cancels-healthy-part](lost-partition-cancels-healthy-part.md) | A lost partition's full share canceled the healthy part of a deletion |
 | [lost-partition-fills-healthy-share](lost-partition-fills-healthy-share.md) | Deletions that waited for a lost partition used up a healthy cell's share of a router |
+| [lost-partition-stalls-calls](lost-partition-stalls-calls.md) | Calls that need a lost partition wait for it |
 | [lost-proxy-delay](lost-proxy-delay.md) | A lost proxy delayed the writes of another cell by 0.33 s |
 | [lost-share-of-restore](lost-share-of-restore.md) | A partition lost its share of a finished restore |
+| [many-merges](many-merges.md) | Merges of many partitions ended cursors and refused restores |
 | [map-cache-after-restore](map-cache-after-restore.md) | A cached map kept a router from a restored region |
 | [map-cache-stalled-disk](map-cache-stalled-disk.md) | A stalled cache file blocked the updates of the routing map |
 | [map-clone-per-fetch](map-clone-per-fetch.md) | Each front end's fetch cloned the routing map |
@@ -240,8 +247,11 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [map-reveals-settings](map-reveals-settings.md) | The routing map revealed the region's settings to front ends |
 | [mark-listing-race](mark-listing-race.md) | A listing missed the mark of a running cell |
 | [masked-mutants](masked-mutants.md) | Four mutants survived |
+| [merge-after-region-restore](merge-after-region-restore.md) | A merge in a restored region made safe times unverified |
 | [merge-compares-sequences](merge-compares-sequences.md) | A merge compared the sequences and times of two partitions |
 | [merge-ends-feed-cursors](merge-ends-feed-cursors.md) | A merge ended cursors that had missed nothing |
+| [merge-expires-rerouted-write](merge-expires-rerouted-write.md) | A merge expires a write that was first sent to a hung cell |
+| [merge-on-slow-disks](merge-on-slow-disks.md) | A merge on slow disks makes writes time out |
 | [missed-backup-replacement](missed-backup-replacement.md) | A cell freed the locations of a backup that had replaced its own |
 | [missed-cell-removal](missed-cell-removal.md) | A node that missed `cell remove` was never ready again |
 | [missing-last-segment](missing-last-segment.md) | A missing last log segment went undetected |
@@ -252,6 +262,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [move-escapes-garbage-pause](move-escapes-garbage-pause.md) | A move took a bucket out of `garbage pause` |
 | [move-from-discarded-source](move-from-discarded-source.md) | A discarded majority completed a move |
 | [move-journal-from-effects](move-journal-from-effects.md) | A write that the journal of a move lacked |
+| [move-on-slow-disks](move-on-slow-disks.md) | A table of a move stops the destination's writes on slow disks |
 | [move-rate-limit](move-rate-limit.md) | A move with a rate limit never ended |
 | [move-repeated-fences](move-repeated-fences.md) | A move whose fences all timed out was never canceled |
 | [move-retention](move-retention.md) | Results that a move dropped after an outage of its source |
@@ -277,6 +288,8 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [outdated-map-relabeled-backup-end](outdated-map-relabeled-backup-end.md) | An outdated routing map relabeled the record of a backup's end |
 | [oversized-message-dropped](oversized-message-dropped.md) | A message above 64 MiB was dropped silently |
 | [ownerless-spans](ownerless-spans.md) | A span without a copy had no owner |
+| [ownership-change-quadratic](ownership-change-quadratic.md) | A change of ownership cost the square of a cell's partitions |
+| [partial-pause-lost](partial-pause-lost.md) | A resume ended a pause that it had never seen |
 | [partitioned-majority-serves](partitioned-majority-serves.md) | A discarded majority serves behind a partition |
 | [partly-canceled-drain](partly-canceled-drain.md) | A partly canceled drain exited 0 |
 | [pause-lost-with-replicas](pause-lost-with-replicas.md) | A `garbage pause` that had exited 0 was lost with its replicas |
@@ -410,7 +423,9 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [snapshot-test-gaps](snapshot-test-gaps.md) | Two changed snapshot tests left faults uncovered |
 | [span-time-goes-back](span-time-goes-back.md) | Span time that went back at a failover |
 | [split-after-merge-no-bucket](split-after-merge-no-bucket.md) | `bucket split` called a merging bucket absent |
+| [split-corrupts-changes](split-corrupts-changes.md) | A split stores corrupt changes |
 | [split-deletion-scans-uploads](split-deletion-scans-uploads.md) | The deletion of a split bucket scanned uploads inside log entries |
+| [split-near-saturation](split-near-saturation.md) | An automatic split fails calls that its cell carries |
 | [split-never-catches-feed](split-never-catches-feed.md) | A split under a load of large changes never catches up with the feed |
 | [split-restore-phases](split-restore-phases.md) | The restore of a split bucket removed new keys, or stopped halfway |
 | [split-settings-unavailable](split-settings-unavailable.md) | The settings of a split bucket needed one link, fast commits and a pause between changes |
@@ -430,6 +445,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [start-recursion](start-recursion.md) | A callback that repeated a refused call |
 | [state-exchange-per-call](state-exchange-per-call.md) | Each call on a split bucket had its own exchange, with attempts of 1 s |
 | [status-window-too-short](status-window-too-short.md) | A backup status that omitted the start of the restore window |
+| [storage-class-usage-empty](storage-class-usage-empty.md) | A 33rd storage class ended the usage by class |
 | [storage-crash-loop](storage-crash-loop.md) | A malformed table ended every start of its node |
 | [store-rollback](store-rollback.md) | A backup store that is rolled back |
 | [store-stall-hides-restore](store-stall-hides-restore.md) | A stalled store hides an unfinished restore |
@@ -449,6 +465,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [unlabelled-blob-freed](unlabelled-blob-freed.md) | Any garbage record freed an older blob without a label |
 | [unlisted-handovers](unlisted-handovers.md) | Beyond 256 cutovers, a recovered former source accepted writes |
 | [unlogged-accept-failure](unlogged-accept-failure.md) | A failed accept left no log record |
+| [unmapped-cell-lost](unmapped-cell-lost.md) | A region restore ignored the earlier copy of a lost span |
 | [unmapped-cell-marks-ignored](unmapped-cell-marks-ignored.md) | A region restore ignored a lost cell that no stored map listed |
 | [unmarked-release-of-young-cell](unmarked-release-of-young-cell.md) | A young cell delivered garbage that no mark recorded |
 | [unreachable-leader-delay](unreachable-leader-delay.md) | Forwarding began after 1.2 s instead of 600 ms |
