@@ -31,7 +31,6 @@ These later changes were read by a developer who had not made them:
 | `TestInterruptedAndOppositeCutoversNeverGiveTwoOwners` | It interrupts within a measured cutover, instead of 150 ms | Stricter. The fixed window no longer reached the demotion |
 | `TestNoRecoveryMakesAFormerSourceAnOwner/archive` | Its setup accepts freed locations | Right. With a grace period of 1 ms that refusal is correct, and no assertion has changed |
 | `overload_test.go` of the background budget | A queue model with failing calls replaces the table of shares | Right. The shares were those of the removed controller. The bound on the backlog stays, and a split at 95% must now fail no call |
-| `overload_test.go` of the background budget | A queue model with failing calls replaces the table of shares | Right. The shares were those of the removed controller. The bound on the backlog stays, and a split at 95% must now fail no call |
 | Two tests of an unmapped cell | They damage the earlier snapshots | Right. The restore now finds a copy in them, and these tests need a span without one |
 
 ## Intermittent failures
