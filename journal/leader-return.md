@@ -9,8 +9,8 @@
 | One refused transfer excluded its destination from every cell for 20 s, also after its restart. Two evacuations then sent 9 of 12 leaders to one node, and the rebuild after them failed 3,610 calls | A refusal in an evacuation delays only that replica, for 2 s at first. A restart ends a node's backoff |
 | A restarted node got no leader for 10 s | It takes leaders after 3 s from nodes with twice its excess delay. Equally slow nodes keep the 10 s, and so does a node that has crashed after an early transfer |
 | The next node stopped every 4 s, while the previous one was still slow and led nothing | `maintenance end` waits up to 10 s while the node has under 60% of its share of leaders and a leader of its cells is slow |
-| A node with a hot replica declines every leadership. Some evacuations ordered no transfer, probably for that reason, and SIGTERM then sent 4 or 5 leaders to one node | **Open** |
-| A restarted node without leaders had queues of 1 to 5 s for the reads of other nodes' cells | **Open** |
+| A node with a hot replica declines every leadership. Some evacuations ordered no transfer, probably for that reason, and SIGTERM then sent 4 or 5 leaders to one node | [Fixed later](bugs/hot-node-declines-leaders.md) |
+| A restarted node without leaders had queues of 1 to 5 s for the reads of other nodes' cells | [Narrowed later](bugs/rolling-restart-near-capacity.md) |
 
 A refusal by `maintenance begin` was rejected: it would stop existing scripts, and urgent maintenance. `--no-wait` and the API therefore skip the wait.
 `bootstrapGracePeriod` is unchanged: in the one rebuild that was examined, all nine replicas began within 1 s of the elections.

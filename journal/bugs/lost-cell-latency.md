@@ -26,3 +26,16 @@ A client that holds 50,000 waiting calls seems to add about 0.1 ms. That is not 
 
 **One coupling** showed at 100,000 calls/s to the lost cell: its timeouts blocked the timer of all cells for about 0.15 s. The rows with "after the fix" have the change of
 [late-timeouts](late-timeouts.md). Cells that share nodes stay in the known issues as `shared-node-latency`.
+
+## Cells that share a node
+
+Nine nodes had six cells, and 16 clients sent 3,000 calls/s to all of them. Three of the five other cells shared one node with the lost cell. These are the p99 of their
+calls in each second, in ms, over three runs:
+
+| Fault | The 9 s before | The first second | The next 10 s |
+|---|---|---|---|
+| Killed | 2 to 8 | 25, 25, 34 | 2 to 8, and once 24 |
+| Paused | 3 to 11 | 384, 611, 538 | 3 to 12 |
+
+The first second has the elections of the cells that the lost nodes led: at once after a kill, and after 0.6 s of silence otherwise. No fix was attempted, because a
+write cannot commit without a leader. It stays `shared-node-latency`.

@@ -17,8 +17,7 @@ replicas. A batch reads the clock at every fourth read, and refuses those that h
 | `restart-reads-starve-leader`: first write | 82 s (1 run, just within the promise) | 4 s (1 run; 5 s without reads) |
 | `restart-expired-reads`: longest GET | 22.3 s (1 run) | 5.1 and 5.7 s |
 
-The two changes were measured together. The scan still grows with the retained results, and the reads of other cells on the same
-disk still compete with it. A restart with 25 cells per node was not measured.
+The two changes were measured together.
 
 **Options.** Returning the rest of a slow batch to admission would answer its first reads in time, but counts a call again in the
 load and the rate limits. Small first batches would not cover a disk that becomes cold later. Neither was built.
@@ -27,3 +26,30 @@ load and the rate limits. Small first batches would not cover a disk that become
 the load, a cell has one replica fewer for reads.
 
 **Tests.** `TestElectedReplicaAnswersNoReadWhileItLoadsItsState`, `TestBatchExecutesFewReadsAfterTheirTimeout`.
+
+## 25 cells per node
+
+Three nodes had 25 cells each, and disks of 500 reads/s and 50 MiB/s. One cell retained 8 million results, which is about the limit, and all cells shared 4 million more.
+All nodes restarted without a page cache under 10,000 calls/s, a fifth of them PUTs. The leaderships circled again, 120 times in one run.
+
+**Cause.** The scan had one read in flight, behind those of all other cells' calls. Under 8 MiB in 2 s counted as a stall, and each successor began anew.
+
+**Fix.** The scan's tables are fetched with up to 64 reads of 256 KiB in flight per node, and each completed read of the scan counts as progress. A disk that is
+really slow has [its own rule](slow-read-leader.md). The two changes were measured together.
+
+| Seconds until half, 90% and all cells had written | Before (1 run) | Transfers | After | Transfers |
+|---|---|---|---|---|
+| The data fits the caches | 6, 8, 25 | 6 | 9, 10, 12 | 0 |
+| It exceeds them, so no warm-up runs | 18, 23, 41 | 120 | 9, 13, 13; 9, 16, 18 | 0, 0 |
+| The tables are also evicted every 2 s | 30, 43, 69 | 142 | 10, 18, 42; 12, 20, 42; 12, 18, 43 | 0, 0, 3 |
+| It exceeds them, without any load | | | 7, 7, 9 | 0 |
+
+The last row is the floor of this setup. The eviction also discards fetched chunks before the scan reaches them, because the fetch does not wait for the scan.
+
+**What remains.** The scan still grows with the retained results. 8 million in each of 25 cells were not measured. A node would have to apply 330,000 writes/s for
+10 minutes to retain them, which such a disk cannot. Serving before the scan has ended would need an index of the results on disk.
+
+**Cost.** While a leader with cold tables starts, other disk reads of its node wait behind up to 16 MiB.
+
+**Tests.** `TestFetchRangeOverlapsTheDiskReadsOfAScan`, and `TestSlowStartOfATermCausesNoElectionLoop`, whose scan of small rows now has to need one election
+instead of four. A new case with one long read keeps the old limit.
