@@ -7,7 +7,7 @@ const (
 	// minBatchCost is a lower bound, because preemption inflates unitDuration under overload.
 	minBatchCost = 8
 
-	// A call ends with its batch. So once calls wait for the disk, those of accounts with and without a backlog
+	// A call ends with its batch. So once calls wait for the disk, those of a flooding account and of others
 	// do not share one. See journal/bugs/flood-delays-neighbors.md.
 	minSeparatedUnitDuration = time.Millisecond
 

@@ -63,8 +63,6 @@ type Ticket[C any] struct {
 	write       writeState
 }
 
-func (t *Ticket[C]) hasBacklog() bool { return t.position > minRefusedBacklog }
-
 // describeBacklog returns what t finds in the queue of its account, which begins with oldest.
 func (t *Ticket[C]) describeBacklog(oldest *Ticket[C]) backlog {
 	return backlog{t.ArrivalTime.Sub(oldest.ArrivalTime), float64(t.position) / float64(oldest.position)}
@@ -329,14 +327,22 @@ func (q *Queue[C]) popTicketLocked() *Ticket[C] {
 	return ticket
 }
 
+// isFloodingLocked reports whether the account of ticket has a backlog that is nearly all of its queue.
+func (q *Queue[C]) isFloodingLocked(ticket *Ticket[C]) bool {
+	waiting := q.selectQueue(ticket)
+	_, queuedCount := waiting.Peek(ticket.Account)
+	return queuedCount >= minRefusedBacklog && 10*queuedCount >= 9*waiting.Len()
+}
+
 // takeBatchLocked makes calls active until their cost reaches costLimit. It
 // appends them to batch, and refuses the expired calls that it meets. queueDelay is the longest wait in the batch.
 func (q *Queue[C]) takeBatchLocked(
 	batch []C, costLimit int, now time.Time,
 ) (_ []C, cost int, queueDelay time.Duration) {
-	isSeparated, hasBacklog := q.unitDuration >= minSeparatedUnitDuration, false
+	isSeparated, hasFloodingCalls := q.unitDuration >= minSeparatedUnitDuration, false
 	for cost < costLimit && q.canRunLocked() {
-		if isSeparated && len(batch) > 0 && q.selectNextQueueLocked().PeekNext().hasBacklog() != hasBacklog {
+		if isSeparated && len(batch) > 0 &&
+			q.isFloodingLocked(q.selectNextQueueLocked().PeekNext()) != hasFloodingCalls {
 			break
 		}
 		ticket := q.popTicketLocked()
@@ -357,7 +363,7 @@ func (q *Queue[C]) takeBatchLocked(
 		q.activeSize += ticket.Size
 		cost += ticket.Cost
 		queueDelay = max(queueDelay, now.Sub(ticket.ArrivalTime))
-		batch, hasBacklog = append(batch, ticket.Call), ticket.hasBacklog()
+		batch, hasFloodingCalls = append(batch, ticket.Call), isSeparated && q.isFloodingLocked(ticket)
 	}
 	return batch, cost, queueDelay
 }
