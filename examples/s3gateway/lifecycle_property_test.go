@@ -101,6 +101,7 @@ func (r *lifecycleTrial) replaceHistories() {
 			}
 			requireResult(r.PutVersion(r.t.Context(), &cellindexv1.PutVersionRequest{
 				Account: testAccount, Bucket: r.bucket.Name, Version: version, AllowMissingLocations: true,
+				AllowDeleted: true, // An earlier trial has deleted a later null version.
 			}))(r.t)
 		}
 	}

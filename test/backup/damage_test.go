@@ -249,6 +249,7 @@ func TestRegionIsRestoredWithoutACellOnceThatLossIsAccepted(t *testing.T) {
 			movedIn, movedOut := f.createBucketIn(otherCell, "in"), f.createBucketIn(lostCell, "out")
 			f.putObject(kept, "key", "kept")
 			f.putObject(movedOut, "key", "moved")
+			f.putObject(movedIn, "key", "moved")
 			f.RequireCLI("backup", "enable", store.url)
 			f.RequireCLI("bucket", "move", account+"/"+movedIn, "--to", lostCell.String())
 			f.RequireCLI("bucket", "move", account+"/"+movedOut, "--to", otherCell.String())
@@ -262,9 +263,8 @@ func TestRegionIsRestoredWithoutACellOnceThatLossIsAccepted(t *testing.T) {
 			f.requireOneOwnerOfEachSpan()
 			require.Equal(t, []string{"key"}, f.listKeys(kept))
 			require.Equal(t, []string{"key"}, f.listKeys(movedOut))
-			for _, bucket := range []string{lost, movedIn} {
-				f.RequireCLI("bucket", "create", account+"/"+bucket)
-			}
+			require.Equal(t, []string{"key"}, f.listKeys(movedIn), "its former cell's backup has it")
+			f.RequireCLI("bucket", "create", account+"/"+lost)
 		})
 	}
 }

@@ -111,7 +111,7 @@ func TestRegionIsRestoredFromBackupsThatEndOnBothSidesOfAMove(t *testing.T) {
 	restored = newFixture(t, f.Region)
 	restored.requireOneOwnerOfEachSpan()
 	require.Equal(t, []string{"key"}, restored.listKeys(kept))
-	restored.RequireCLI("bucket", "create", account+"/"+bucket)
+	require.Equal(t, []string{"before"}, restored.listKeys(bucket), "the source's backup has the bucket until its move")
 }
 
 func listBlobs(t testing.TB, store backupStore, kind string) []string {
