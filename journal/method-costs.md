@@ -40,3 +40,6 @@ The first run had the new exchange and the continued check of garbage, and none 
 The first run exceeded the budget by up to 3% in three floods of writes. The cause was not found, so no change can be said to have fixed it.
 Under their own floods, the import calls were answered only 1 to 120 times per second; that was not examined. In the third run, 19% of the flooding
 `DeleteBucket` calls timed out, and none before. That is probably the limit of 256 waiting calls.
+
+Four of the large floods were also run on the code before all of these changes. They failed, because the scans of `ResolveLocation` still ran a minute after
+their calls. The small size was not run on that code.
