@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // pauseHolder is a cell or the control cell, with the numbers of the pauses and ended pauses that have reached it.
@@ -59,6 +60,15 @@ func TestGarbageIsPausedUntilAResumeHasSeenEveryPause(t *testing.T) {
 			require.True(t, holder.settings.EqualVT(holders[0].settings), "seed %d", seed)
 		}
 	}
+}
+
+func TestKnownIssueCellThatHasMissedManyPausesPausesTheRegionAgain(t *testing.T) {
+	stale := PauseGarbage(&cellindexv1.RetentionSettings{}, nil, time.Unix(1, 0))
+	current := stale
+	for second := range int64(maxSeenPauseCount) {
+		current = PauseGarbage(current, current, time.Unix(10+second, 0))
+	}
+	knownissue.ExpectFailure(t, "resumed-pause-returns", MergeRetention(stale, ResumeGarbage(current)).GarbagePaused)
 }
 
 func TestCellThatHasMissedResumesKeepsNoPauseThatTheyHaveSeen(t *testing.T) {

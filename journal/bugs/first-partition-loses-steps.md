@@ -11,3 +11,6 @@ Comparing history IDs would have needed no stored field, but also fails a restor
 **Cost.** One commit per restore of a split bucket.
 
 **Test.** `TestRestoreDoesNotFinishAfterItsFirstPartitionHasLostSteps`.
+
+**A regression.** An independent tester of restores found that a restore failed if the first partition's cell reached protocol version 6 after its last step, which version 5 had not stored. The advised repetition
+then deleted later keys. The end now requires that step only if the span has been resumed since the restore began, because only a recovery loses steps: `TestRestoreFinishesAfterAnUpgradeOfItsFirstPartition`.

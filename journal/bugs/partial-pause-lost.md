@@ -14,6 +14,8 @@
 | Treat pauses below the list as seen | After 8 missed cycles the bug would be back |
 | **The revision as the ID** | Chosen. A revision that a counter chooses gets a random addend of up to 1 s, so two pauses share one with a probability of 2^-20 |
 
-**Cost.** Up to 140 bytes in the settings. A cell that was paused, and has missed over 7 further cycles, pauses the region again when it returns. A pause or resume by cc5e1e73 has no list, and keeps the old order.
+**Cost.** Up to 140 bytes in the settings. A cell that was paused, and has missed over 7 further cycles, pauses the region again when it returns.
+An independent tester of restores showed that 16 repetitions of the command suffice, while that cell is down. That is the known issue `resumed-pause-returns`. It frees nothing, so the fix stays. A revision per
+pausing node would bound the list exactly, and was not built. A pause or resume by cc5e1e73 has no list, and keeps the old order.
 
 **Tests.** `TestPauseOfSomeCellsOutlastsAMissedPauseAndItsResume`, and `TestGarbageIsPausedUntilAResumeHasSeenEveryPause` with 2,000 random histories.

@@ -17,8 +17,17 @@ owner, with its old record and span time. To `RecoverAll` that is an owner with 
 | Search only the snapshots | It loses up to an hour before the move, and a span that passed through between two |
 | **Add the span to the owner's store** | Chosen. The log is read only between snapshots whose records differ |
 
-**What remains lost** has no copy in the store: the writes since the move, and a span whose move is older than the kept snapshots. The search skips damaged states. It does not read a removed cell, nor
-an earlier incarnation, whose last entries can be those of a discarded majority. `cell restore` still refuses a cell without a snapshot.
+**An independent tester of restores** found the first version incomplete, on real processes. Each of its scripts now passes.
+
+| Find | Cause | Fix |
+|---|---|---|
+| A bucket moved away and back, and one early segment was lost. It got 1 of its 102 objects | Only spans without any copy were searched | So is each span whose newest copy precedes its latest owner |
+| The former owner had been removed or recovered | Neither a removed cell nor an earlier incarnation was searched | Both are. An incarnation counts only until the recorded start of its successor |
+| A partition came from before a bucket restore and a split, and nothing reported the mix | The copy lacked the record below its span, and `init` skipped an unsplit record | The copy [inherits the progress](forgotten-split-hides-restore.md), and `init` compares both kinds |
+| `init` reported a mix in an intact bucket, as before this fix | It compared a partition that a later owner replaces | It skips those |
+
+**What remains lost:** the writes since the last move, and a span whose move is older than the kept snapshots. The search skips damaged states, and an owner whose own backup ends while it was moving
+or disputing the span. `cell restore` does not search.
 
 **Cost.** Only a restore with a lost span reads more. It can now need `--accept-freed-locations`, where it served the span empty.
 

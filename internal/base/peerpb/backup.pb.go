@@ -849,7 +849,8 @@ type StagedPartition struct {
 	// It has only the revision, the names, the existence and the restores.
 	State *BucketState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// The ID of the restore of which the partition has all steps, or 0.
-	AppliedRestoreId int64 `protobuf:"varint,3,opt,name=applied_restore_id,json=appliedRestoreId,proto3" json:"applied_restore_id,omitempty"`
+	AppliedRestoreId int64  `protobuf:"varint,3,opt,name=applied_restore_id,json=appliedRestoreId,proto3" json:"applied_restore_id,omitempty"`
+	RoutingKey       []byte `protobuf:"bytes,9,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -903,6 +904,13 @@ func (x *StagedPartition) GetAppliedRestoreId() int64 {
 		return x.AppliedRestoreId
 	}
 	return 0
+}
+
+func (x *StagedPartition) GetRoutingKey() []byte {
+	if x != nil {
+		return x.RoutingKey
+	}
+	return nil
 }
 
 type RestoreBucketInCellRequest struct {
@@ -1426,11 +1434,13 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\x13unfinished_restores\x18\x02 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\x12B\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\".cellindex.peer.v1.StagedPartitionR\n" +
-	"partitions\"\x92\x01\n" +
+	"partitions\"\xb3\x01\n" +
 	"\x0fStagedPartition\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\tR\bstartKey\x124\n" +
 	"\x05state\x18\x02 \x01(\v2\x1e.cellindex.peer.v1.BucketStateR\x05state\x12,\n" +
-	"\x12applied_restore_id\x18\x03 \x01(\x03R\x10appliedRestoreId\"\xda\x04\n" +
+	"\x12applied_restore_id\x18\x03 \x01(\x03R\x10appliedRestoreId\x12\x1f\n" +
+	"\vrouting_key\x18\t \x01(\fR\n" +
+	"routingKey\"\xda\x04\n" +
 	"\x1aRestoreBucketInCellRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12\x1f\n" +

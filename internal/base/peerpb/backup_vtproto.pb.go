@@ -398,6 +398,11 @@ func (m *StagedPartition) CloneVT() *StagedPartition {
 	r.StartKey = m.StartKey
 	r.State = m.State.CloneVT()
 	r.AppliedRestoreId = m.AppliedRestoreId
+	if rhs := m.RoutingKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RoutingKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1060,6 +1065,9 @@ func (this *StagedPartition) EqualVT(that *StagedPartition) bool {
 		return false
 	}
 	if this.AppliedRestoreId != that.AppliedRestoreId {
+		return false
+	}
+	if string(this.RoutingKey) != string(that.RoutingKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2183,6 +2191,13 @@ func (m *StagedPartition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RoutingKey) > 0 {
+		i -= len(m.RoutingKey)
+		copy(dAtA[i:], m.RoutingKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RoutingKey)))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.AppliedRestoreId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedRestoreId))
 		i--
@@ -2939,6 +2954,10 @@ func (m *StagedPartition) SizeVT() (n int) {
 	}
 	if m.AppliedRestoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedRestoreId))
+	}
+	l = len(m.RoutingKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5470,6 +5489,40 @@ func (m *StagedPartition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutingKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RoutingKey = append(m.RoutingKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.RoutingKey == nil {
+				m.RoutingKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

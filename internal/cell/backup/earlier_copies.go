@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -44,25 +45,54 @@ func (s *Stager) FindEarlierCopies(
 	return &peerpb.EarlierCopies{Copies: search.found}, err
 }
 
+// ListRemovedEnds returns the ends of the cells that have a snapshot, and that routingMap lacks.
+func (r *Region) ListRemovedEnds(ctx context.Context, routingMap *routing.Map) (ends []*peerpb.RestorePoint, _ error) {
+	ids, err := listParsedNames(ctx, r.Root, "", routing.ParseCellID)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range slices.DeleteFunc(ids, func(id routing.CellID) bool { return routingMap.CellNodes(id) != nil }) {
+		if end, err := r.FindEnd(ctx, id); err == nil {
+			ends = append(ends, end.Point)
+		} else if !errors.Is(err, ErrNotRestorable) && !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	return ends, nil
+}
+
 // copySearch finds the last state of one cell that owns each part of missing.
 type copySearch struct {
 	Reader
 	region  *Region
 	missing []routing.Span
 	found   []*peerpb.EarlierCopy
+	// discardTime is the start of the successor of the incarnation that is being searched.
+	discardTime WallTime
 }
 
-// scanBackward visits the intervals between the snapshots of the incarnation of end. It skips damaged ones.
+// scanBackward visits the intervals between the snapshots before end. It skips damaged ones, and the states of an
+// incarnation that are not known to precede its successor.
 func (s *copySearch) scanBackward(ctx context.Context, end *peerpb.RestorePoint) error {
 	b := s.region.OpenCell(routing.CellID(end.CellId))
-	snapshots, err := b.ListSnapshots(ctx)
-	if err != nil {
+	snapshots, snapshotsErr := b.ListSnapshots(ctx)
+	starts, err := b.ListIncarnationStarts(ctx)
+	if err := errors.Join(snapshotsErr, err); err != nil {
 		return err
 	}
+	starts = slices.DeleteFunc(starts, func(start IncarnationStart) bool { return start.IsUndated })
 	var later *ownership.State
-	lastIndex := end.LastIndex
+	incarnation, lastIndex := end.Incarnation, end.LastIndex
+	s.discardTime = EndOfTime
 	for _, snapshot := range slices.Backward(snapshots) {
-		if snapshot.Incarnation != end.Incarnation || snapshot.Index > lastIndex || len(s.missing) == 0 {
+		if snapshot.Incarnation < incarnation {
+			incarnation, lastIndex, later = snapshot.Incarnation, math.MaxUint64, nil
+			if s.discardTime = FindDiscardTime(starts, incarnation); s.discardTime == EndOfTime {
+				return nil
+			}
+		}
+		if snapshot.Incarnation > incarnation || snapshot.Index > lastIndex || snapshot.Time >= s.discardTime ||
+			len(s.missing) == 0 {
 			continue
 		}
 		damagedCount := b.Files.CountDamagedBlobs() // An error of the storage engine can hide its cause.
@@ -92,6 +122,11 @@ func (s *copySearch) scanInterval(
 		return nil, err
 	}
 	chain.LastIndex = min(chain.LastIndex, lastIndex)
+	for _, segment := range chain.Segments {
+		if segment.Time >= s.discardTime {
+			chain.LastIndex = max(min(chain.LastIndex, segment.firstIndex-1), snapshot.Index)
+		}
+	}
 	stateByLastIndex, scannedIndex := map[uint64]*ownership.State{}, snapshot.Index
 	err = chain.ScanEntries(ctx, func(entry Position, effects kv.Batch) error {
 		next, err := cell.ParseOwnership(effects)
@@ -143,7 +178,10 @@ func (r Reader) addEarlierCopy(
 	if err := errors.Join(spanErr, chainErr); err != nil {
 		return err
 	}
-	source, err := r.ReadState(ctx, chain, EndOfTime, index.SpanRanges(span)...)
+	// The record of a bucket that was not split at the start of span precedes that start.
+	extended := span
+	extended.StartKey = ""
+	source, err := r.ReadState(ctx, chain, EndOfTime, index.SpanRanges(extended)...)
 	if err != nil {
 		return err
 	}
@@ -151,6 +189,9 @@ func (r Reader) addEarlierCopy(
 	view := store.NewView()
 	batch, err := cell.EarlierCopyEffects(view, source, span)
 	view.Close()
+	if err == nil && span.StartKey != "" {
+		err = index.CopyRestoreProgress(&batch, source, span.Start())
+	}
 	applyBatch := func() error {
 		appliedIndex, term := store.Applied()
 		defer func() { batch = nil }()

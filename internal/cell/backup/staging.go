@@ -84,8 +84,13 @@ func describeStagedStore(ctx context.Context, reader kv.Reader) (*peerpb.StageRe
 	if err != nil {
 		return nil, err
 	}
-	isOwned := func(start routing.Position) bool { return replica.FindOwned(start) != nil }
-	response.Partitions, err = index.DescribeStagedPartitions(reader, isOwned)
+	findOwned := func(start routing.Position) (routing.Span, bool) {
+		if record := replica.FindOwned(start); record != nil {
+			return record.Span, true
+		}
+		return routing.Span{}, false
+	}
+	response.Partitions, err = index.DescribeStagedPartitions(reader, findOwned)
 	return response, err
 }
 

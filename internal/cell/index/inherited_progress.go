@@ -42,16 +42,21 @@ func findInheritedProgress(reader kv.Reader, start routing.Position) (progress r
 // It stores a record with empty bounds, which the repair of that partition replaces.
 // It requires restoreStateProtocolVersion.
 func InheritRestoreProgress(transaction kv.Transaction, start routing.Position) error {
-	if _, found, err := transaction.Get(encodeBucketKey(start)); err != nil || found {
+	return CopyRestoreProgress(transaction, transaction, start)
+}
+
+// CopyRestoreProgress is InheritRestoreProgress for a target that gets the keys of source from start on.
+func CopyRestoreProgress(target kv.Writer, source kv.Reader, start routing.Position) error {
+	if _, found, err := source.Get(encodeBucketKey(start)); err != nil || found {
 		return err
 	}
-	progress, err := findInheritedProgress(transaction, start)
+	progress, err := findInheritedProgress(source, start)
 	if err != nil || progress.id == 0 {
 		return err
 	}
 	var record bucketRecord
 	record.hasBeenSplit, record.lacksState, record.end, record.finishedRestore = true, true, start.ObjectKey, progress
-	transaction.Set(encodeBucketKey(start), record.encode(nil))
+	target.Set(encodeBucketKey(start), record.encode(nil))
 	return nil
 }
 

@@ -377,7 +377,9 @@ func (e *Evaluator) FinishRestore(
 		return err
 	}
 	record, err := order.ReadRecord(transaction)
-	lacksChanges := !record.hasAllChanges && scope.ProtocolVersion >= restoreStateProtocolVersion
+	// Only a recovery since the restore began loses steps. Protocol version 5 can have omitted hasAllChanges.
+	lacksChanges := !record.hasAllChanges && scope.ProtocolVersion >= restoreStateProtocolVersion &&
+		RestoreID(scope.ResumeTime) >= order.ID
 	if err != nil || record.StartTime.IsZero() || (lacksChanges && record.Result == nil) {
 		return cmp.Or[error](err, errRestoreNotRunning)
 	}

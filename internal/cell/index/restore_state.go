@@ -207,19 +207,33 @@ func (b *bucketWriter) abandonRestore() error {
 	return err
 }
 
-// DescribeStagedPartitions returns the restores of each owned partition of a split bucket in reader.
+// DescribeStagedPartitions returns the restores of each owned partition of a split bucket in reader, also of one whose
+// rows precede its split. findOwned returns the owned span that contains start.
 func DescribeStagedPartitions(
-	reader kv.Reader, isOwned func(start routing.Position) bool,
+	reader kv.Reader, findOwned func(start routing.Position) (_ routing.Span, isOwned bool),
 ) (partitions []*peerpb.StagedPartition, _ error) {
 	bucket := bucketReader{reader: reader}
 	err := kv.Scan(reader, BucketRecordRange(), func(storageKey, value []byte) error {
-		err := bucket.decodeScanned(storageKey, value)
-		if err != nil || !bucket.isPartial() || bucket.lacksState || !isOwned(bucket.getStart()) {
+		if err := bucket.decodeScanned(storageKey, value); err != nil {
 			return err
+		}
+		owned, isOwned := findOwned(bucket.getStart())
+		if !isOwned || (!bucket.isPartial() && !owned.ClipToBucket(bucket.routingKey).IsPartial()) {
+			return nil
+		}
+		key := bucket.routingKey
+		if bucket.lacksState {
+			if bucket.stateRevision == 0 && bucket.finishedRestore.id != 0 {
+				partitions = append(partitions, &peerpb.StagedPartition{
+					RoutingKey: key[:], StartKey: bucket.start, AppliedRestoreId: int64(bucket.finishedRestore.id),
+					State: &peerpb.BucketState{},
+				})
+			}
+			return nil
 		}
 		record, err := readRestoreRecord(reader, bucket.getStart())
 		staged := &peerpb.StagedPartition{
-			StartKey: bucket.start, AppliedRestoreId: int64(record.getAppliedID()),
+			RoutingKey: key[:], StartKey: bucket.start, AppliedRestoreId: int64(record.getAppliedID()),
 			State: &peerpb.BucketState{
 				Revision: uint64(bucket.stateRevision), Account: string(bucket.account), Name: string(bucket.name),
 				Exists: bucket.exists,

@@ -137,7 +137,8 @@ func TestPartitionThatLacksStepsOfAFinishedRestoreReopensItEverywhere(t *testing
 			f.recoverCell(cellIndex, survivors[len(phases)-lostPhaseCount])
 			var staged []*peerpb.StagedPartition
 			for _, cell := range f.cells {
-				described, err := DescribeStagedPartitions(cell.copyState().store, routing.FullSpan.Contains)
+				described, err := DescribeStagedPartitions(cell.copyState().store,
+					func(routing.Position) (routing.Span, bool) { return routing.FullSpan, true })
 				require.NoError(t, err)
 				staged = append(staged, described...)
 			}
@@ -309,6 +310,18 @@ func TestPartitionFromBeforeItsSplitReopensOnlyARestoreThatItLacks(t *testing.T)
 			}
 		}
 	}
+}
+
+func TestRestoreFinishesAfterAnUpgradeOfItsFirstPartition(t *testing.T) {
+	f, earlier := newOverwrittenBucket(t)
+	f.scope.ProtocolVersion = peerpb.ProtocolV5
+	restore := f.newSplitRestore(earlier)
+	restore.reserve()
+	restore.applyPartitions("a")
+	f.scope.ProtocolVersion = peerpb.ProtocolV6
+	restore.applyPartitions("z")
+	restore.finish()
+	require.Nil(t, f.findUnfinishedRestore())
 }
 
 func TestUnpublishedPhaseOfARestoreHidesNoSettings(t *testing.T) {

@@ -10,15 +10,23 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // addSplitBucketRestores lists the bucket restores that only a comparison of partitions shows to be unfinished,
 // because their backups end at different times. It adds each to the cell of its first partition.
-func (r *regionRestore) addSplitBucketRestores() {
+func (r *regionRestore) addSplitBucketRestores() error {
+	states, err := r.parseStates()
+	if err != nil {
+		return err
+	}
 	partitionsByKey, firstCells := map[routing.Key][]*peerpb.StagedPartition{}, map[routing.Key]routing.CellID{}
-	for _, restored := range r.cells {
+	for i, restored := range r.cells {
 		for _, partition := range restored.partitions {
-			key := r.sourceMap.Hasher().Key(partition.State.GetAccount(), partition.State.GetName())
+			key := routing.Key(partition.RoutingKey)
+			if hasLaterOwner(states, states[i], routing.Position{Key: key, ObjectKey: partition.StartKey}) {
+				continue
+			}
 			if partitionsByKey[key] = append(partitionsByKey[key], partition); partition.StartKey == "" {
 				firstCells[key] = restored.ID
 			}
@@ -33,7 +41,8 @@ func (r *regionRestore) addSplitBucketRestores() {
 		if !hasFirstPartition {
 			firstCell = r.sourceMap.Lookup(key.Start()).Cell
 		}
-		state := partitionsByKey[key][0].State
+		isNamed := func(partition *peerpb.StagedPartition) bool { return partition.State.Exists }
+		state := partitionsByKey[key][slices.IndexFunc(partitionsByKey[key], isNamed)].State
 		isListed := func(listed *cellindexv1.RestoreBucketRequest) bool {
 			return listed.Account == state.Account && listed.Bucket == state.Name
 		}
@@ -46,4 +55,14 @@ func (r *regionRestore) addSplitBucketRestores() {
 			}
 		}
 	}
+	return nil
+}
+
+// hasLaterOwner reports whether another of states owns position in a later epoch than owner.
+func hasLaterOwner(states []ownership.ReplicaState, owner ownership.ReplicaState, position routing.Position) bool {
+	epoch := owner.FindOwned(position).Epoch
+	return slices.ContainsFunc(states, func(other ownership.ReplicaState) bool {
+		record := other.FindOwned(position)
+		return record != nil && record.Epoch > epoch
+	})
 }

@@ -73,8 +73,7 @@ func (r *regionRestore) stageCells(ctx context.Context) error {
 	if err := concurrent.ForEach(ctx, maxConcurrentNodes, r.nodes, stage); err != nil {
 		return err
 	}
-	r.addSplitBucketRestores()
-	return nil
+	return r.addSplitBucketRestores()
 }
 
 // stageStores sets the state of the cells of which node is the first.

@@ -94,6 +94,91 @@ func TestRepeatedRegionRestoreTakesAPartitionFromItsFormerOwner(t *testing.T) {
 	})
 }
 
+func TestRegionRestorePrefersTheCopyOfAFormerOwnerToAnOlderOne(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		p.putETag("oldest")
+		p.waitForBackup()
+		intactCount := len(p.listBlobs(p.source.String(), "segments", "*", "*"))
+		p.putETag("lost")
+		p.waitForBackup()
+		lostSegment := p.listBlobs(p.source.String(), "segments", "*", "*")[intactCount]
+		p.startMove()
+		p.waitForOperations()
+		p.putETag("in the former owner")
+		p.source, p.destination = p.destination, p.source
+		p.startMove()
+		p.waitForOperations()
+		p.waitForBackup()
+		for _, machine := range region.WaitForVoters(p.source) { // Its copy is then that of an earlier incarnation.
+			machine.WipeDisk()
+		}
+		region.StartAll()
+		p.pool = p.newPool(p.newEndpoint("operator"))
+		require.NoError(t, p.restoreWithAcceptedLoss())
+		region.WaitUntilHealthy()
+		p.waitForBackup()
+		p.wipeRegion()
+		require.NoError(t, os.Remove(lostSegment))
+
+		p.restoreRegion()
+		region.WaitUntilHealthy()
+		p.requireETag("in the former owner")
+	})
+}
+
+func TestRegionRestoreNamesTheRestoreThatAnEarlierCopyLacks(t *testing.T) {
+	for _, extraKey := range []string{"b", "y"} { // The smaller partition moves.
+		t.Run(extraKey, func(t *testing.T) {
+			t.Parallel()
+			Run(t, separateCells, func(t *testing.T, region *Region) {
+				p := newSplitProbe(startRestoreProbe(region, time.Hour))
+				require.NoError(t, putKey(t.Context(), p.writer.client, extraKey))
+				target := p.putBothKeys("old")
+				p.putBothKeys("new")
+				p.startMove()
+				p.waitForOperations()
+				require.NoError(t, p.restoreBucket(target))
+				p.operator.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
+				p.waitForBackup()
+				p.wipeRegion()
+				require.NoError(t, os.RemoveAll(p.listBlobs(p.destination.String(), "snapshots")[0]))
+
+				require.Len(t, p.restoreRegion().UnfinishedRestores, 1)
+				p.waitForRestoreReport(target, true)
+				require.NoError(t, p.restoreBucket(target))
+				p.reconnect()
+				p.requireBothKeys("old")
+			})
+		})
+	}
+}
+
+func TestRegionRestoreIgnoresTheRestoresOfAnOutdatedPartition(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p, target := startSplitProbe(region, time.Hour)
+		intactCount := len(p.listBlobs(p.source.String(), "segments", "*", "*"))
+		request := &cellindexv1.MoveBucketRequest{Account: bulkName, Bucket: bulkName, Key: new("a")}
+		if p.operator.listPartitions()[0].Cell != p.source {
+			request.Key = new("z")
+		}
+		_, err := cellindexv1.NewMoveServiceClient(p.ConnectToControl()).MoveBucket(t.Context(), request)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, p.restoreBucket(target))
+		p.waitForBackup()
+		p.wipeRegion()
+		require.NoError(t, os.Remove(p.listBlobs(p.source.String(), "segments", "*", "*")[intactCount]))
+
+		require.Empty(t, p.restoreRegion().UnfinishedRestores)
+		region.WaitUntilHealthy()
+		p.reconnect()
+		p.requireBothKeys("old")
+	})
+}
+
 func (p restoreProbe) putLargeObjects(count int) {
 	for i := range count {
 		name := fmt.Sprintf("%01000d", i)
