@@ -51,7 +51,7 @@ PartitionIgnoresAFinishedRestore:
 
 RegionRestoreComparesNoPartitions:
   package: internal/control/bootstrap
-  original: r.addSplitBucketRestores() return nil
+  original: return r.addSplitBucketRestores()
   replacement: return nil
   test_package: internal/testing/simulation
   tests: TestRestoredRegionFinishesARestoreThatOnePartitionsBackupLacks
