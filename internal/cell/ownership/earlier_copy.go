@@ -51,7 +51,7 @@ func ListOutdatedSpans(states []ReplicaState, routes []routing.Route) (outdated 
 }
 
 // AddEarlierCopy returns s with the record of an earlier owner as its own, as if the cell had been that owner.
-// RecoverAll then finds an outdated copy. The cell must have no newer copy, no outgoing move and no dispute of the span.
+// RecoverAll then finds an outdated copy. The cell must have no newer copy, outgoing move or dispute of the span.
 // The caller deletes the data of partialCopies.
 func (s *State) AddEarlierCopy(record Record) (next *State, partialCopies []routing.Span) {
 	next, record.Cell = s.clone(), s.Cell
