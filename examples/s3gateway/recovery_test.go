@@ -107,6 +107,20 @@ func TestLostWriteIsFreedAlthoughItsBucketIsDeletedAndCreatedAgain(t *testing.T)
 	h.waitUntilBlobCount(0)
 }
 
+// The gateway is stopped until after the deletion, so only the error of GetBucket shows it the new history.
+func TestLostWriteIsFreedAlthoughItsBucketIsDeleted(t *testing.T) {
+	h := startHarness(t)
+	h.loseWrites(func() {
+		requireResult(h.putObject("lost", "abc", s3.PutObjectInput{}))(t)
+		h.waitUntilBlobCount(1)
+		h.stopGateway()
+	})
+	h.runCLI("bucket", "delete", testAccount+"/"+*testBucket)
+	require.Equal(t, 1, h.countFiles(blobsDirectory))
+	h.startGateway()
+	h.waitUntilBlobCount(0)
+}
+
 // waitUntilHistoryIsResolved returns once the collector has resolved the labels of testBucket in its present history.
 func (h *harness) waitUntilHistoryIsResolved() {
 	index, blobs := h.connectToIndex(), blobStore{directory: h.getPath("objects")}

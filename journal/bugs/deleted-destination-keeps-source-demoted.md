@@ -17,3 +17,5 @@ A recovery can have lost a promotion, so that refusal stays. So does the one aft
 **Cost.** Up to 20 bytes in the record of a name whose standby was deleted.
 
 **Tests.** Those of `deleted_destination_test.go`.
+
+In a later check, both tests that expect the return of the source failed without it.

@@ -49,3 +49,6 @@ Without a run inside the grace period the bug remains, with an expected failure.
 
 A fix is left to try, and was not built: the control cell could list the buckets with holds, like the [handovers](lost-demotion.md). Each
 first copy would then need the control cell, and beyond the list's 256 names a recovery would stop the garbage of whole accounts.
+
+In a later check, `TestStandbyCopiesANullVersionThatGetsAnotherTime` failed without the repeated call, `TestCertificateOfOneAccountHoldsGarbageAndCutsOver` without the creation of a hold, and
+`TestFollowersOfAChainLetTheOwnerFreeItsGarbage` without the release after a cutover (it passes if pending marks are never confirmed, which `TestOwnerFreesNoLocationOfTheStandbyOfItsStandby` detects).

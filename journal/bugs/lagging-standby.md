@@ -48,3 +48,6 @@ write of its partition's record. After a single copy, the source keeps its garba
 **Tests.** Those of `replication_hold_test.go` and `standby_hold_test.go`, `TestFormerSourceIsPromotedOnlyWithAHold`, and
 `TestStatusReportsAStoppedStandbyUntilItsHoldEnds` with the tag `long`.
 `TestSourceFreesNoLocationOfAStandbyThatLagsBeyondTheFeed` was the expected failure.
+
+In a later check, each of the seven new tests without a mutant failed once the hold again ended with time, the feed, the bucket or a further standby, outlived
+a copied deletion, or was not required for a promotion.

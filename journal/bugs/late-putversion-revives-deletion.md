@@ -26,3 +26,5 @@ A cutover copies no receipt, so a copier must not repeat its calls in the new ow
 No other method and no standby pays. A program that stores a removed version again must set `allow_deleted`.
 
 **Tests.** Those of `version_receipt_test.go`.
+
+In a later check, `TestSupersededVersionStaysAbsentAfterTheDeletionOfItsSuccessor` failed without the receipt of a superseded call, and `TestStandbyAndLaterBucketStoreARemovedVersion` with receipts in a standby.

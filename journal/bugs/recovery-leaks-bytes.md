@@ -19,3 +19,11 @@ partition have survived.
 | Treat every earlier bucket ID as deleted | A recovery can have lost a whole bucket between two that the record knows |
 
 **Cost.** Up to 150 bytes and two keys in the record of a partition that has been recovered, and 8 bytes in any other record with fields of protocol version 6.
+
+In a later check, the tests of the lost range, the omitted history ID, `is_bucket_known` in the gateway and the [abort after a canceled cutover](../impossible-index-fixes.md#demotion-drops-garbage) failed without their fixes, but
+two reverted changes passed, and are now detected:
+
+| Reverted change | Why it passed | Test |
+|---|---|---|
+| The gateway reads the history of an absent bucket | The test created the bucket again | `TestLostWriteIsFreedAlthoughItsBucketIsDeleted` is new |
+| A release row shows that a partition has survived | After a forgotten split, the repair takes the lost range from the empty bounds that `InheritRestoreProgress` has stored, so no key counts as lost | `TestLocationWhoseGarbageRecordARecoveryHasLostIsUnreferenced` also checks the flag |

@@ -21,3 +21,5 @@ before, and `bucket promote --confirm` releases it.
 **Cost.** One more call before a cutover's write pause, which any node of an ordinary region answers by itself.
 
 **Test.** `TestResumedGarbageStopsNoWriteOfARestoredOwner` was the expected failure.
+
+In a later check, it failed at its last write once the cutover no longer recorded the reception.

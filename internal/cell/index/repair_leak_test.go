@@ -46,6 +46,7 @@ func TestLocationWhoseGarbageRecordARecoveryHasLostIsUnreferenced(t *testing.T) 
 		f.maintainPartitions()
 		require.Empty(t, f.listGarbageLocations())
 		f.requireResolution(pb.ResolveLocationResponse_UNREFERENCED, "z", 0)
+		require.False(t, f.readRecord("m").hasLostAllRows, "a release row shows that the partition has survived")
 	}
 }
 
