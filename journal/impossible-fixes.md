@@ -1,6 +1,6 @@
 # Losses and wrong answers that no fix can remove
 
-The rows marked **Argued** in [older-bugs.md](older-bugs.md) had one sentence each. A developer who had not written them tried to refute each, by reading and
+These rows of [older-bugs.md](older-bugs.md) once had an argument of one sentence each. A developer who had not written them tried to refute each, by reading and
 on paper unless a build is named. Each proof gives two histories that every reachable process sees alike, and in which the promises demand different actions.
 
 They use two invariants. **Availability:** a cell whose majority runs serves without any other node or the backup store (P3, P7), and a majority restarts
@@ -108,3 +108,17 @@ locations are opaque. So the restore refuses both until the operator has checked
 | Store each limit on most nodes before it is granted | Not built. It would tell Safe from Freed after the loss of only the control cell and a cell's majority, and not after that of the region. Every node would store 188 KB for 8,192 cells every 30 s. The state would be the same, under the other flag |
 | Drop the objects whose locations were freed | Their records were in the lost entries |
 | A second store as a witness | The same histories exist with both rolled back |
+
+An independent tester then tried to refute this proof, on paper. Nothing below was built.
+
+| Attempt | Result |
+|---|---|
+| Each garbage batch carries its cell's release limit. The collector stores the highest with the bytes before it frees any, and the restore is given those marks | **It separates the histories,** and no location is interpreted. The data plane survives in both, or there is nothing to restore, and a rollback of it returns the bytes with the mark. It needs every collector's cooperation, which the index cannot check, so a restore without the marks stays unverified |
+| Accept a backup that is younger than the grace period, since history 2 needs that long | A later restore has both histories again. It also trusts the clocks, and the lost entries can have shortened the period |
+| Write a mark to the store before each release, or require a store that forbids overwrites | The rollback removes the mark. The restore cannot tell such a store from an earlier copy of it |
+| Ask the routers and clients for the last limit that they have seen | They can be destroyed with the region. To wait for them before a release makes them a second store |
+| Never free a location that any uploaded state references | The store can return to any time, so no location that was ever backed up is freed |
+| Let a recovered cell ask the surviving nodes | **It refutes the sentence about a cell as an impossibility.** That the limit is only on the control cell's nodes is a choice, as the row on most nodes shows. The histories return only once all nodes with the limit are destroyed |
+
+**Verdict.** The proof holds for a region whose index learns nothing from the data plane, as with today's API. It does not show that no fix exists, because it leaves out the collector, which
+survives. For a cell it describes only the present design. No attempt brings freed bytes back: each would only replace Unverified by Safe or Freed.
