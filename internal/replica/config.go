@@ -116,7 +116,8 @@ type Command interface {
 
 // BulkCommand marks a Command whose effects are as large as those of a full batch,
 // so that it does not wait for others to share its entry. It is the first command
-// of that entry, and may therefore ingest tables. Later commands then wait until it is applied.
+// of that entry, and may therefore ingest tables. Later commands then wait until it is applied,
+// except as UnservedCommand allows.
 type BulkCommand struct{ Command }
 
 // StateMachine keeps in-memory state that derives from the store. Its methods

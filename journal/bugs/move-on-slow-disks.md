@@ -27,7 +27,8 @@ The last two were found by reading, and were not tested separately.
 **Cost.** A disk that hangs during an ingestion is detected after 4 s instead of 2, unless its log stalls too.
 
 **What remains.** If the leader's disk slows down first, the leadership moves. If the successor's disk then slows down during that transfer, the term's first commit
-comes on top, and writes took 5.3 to 8.3 s. That happened when each disk became slow after 30 to 60 operations of its own.
+comes on top, and writes took 5.3 to 8.3 s. That happened when each disk became slow after 30 to 60 operations of its own. The known issue now covers only this,
+with the expected failure `TestKnownIssueTableDelaysANewLeaderOnSlowDisks`.
 
 **Test.** `TestWritesMeetTheirTimeoutWhenAllDisksSlowDownDuringATable` has the former expected failure, and ten moments at which all disks slow down together.
 With 41 such moments, 5 of 5 runs passed.

@@ -21,3 +21,13 @@ destination before the first timeout. It now waits until the source reports the 
 `TestRegionRestoreKeepsABucketWhoseDestinationCouldNotUploadForLong` is the simulated run, with a wait of 11 minutes.
 
 **Test.** `TestKnownIssueMoveDoesNotFinishWhileTheStoreIsFull` has the expected failure.
+
+## Reconsidered, and not attempted
+
+A move could end for the control cell while the source keeps its copy, so that it would hold no slot and block no further move of its span. The source's record of the handoff
+would then have to outlast later moves, splits and recoveries of that span, which changes the model of ownership.
+
+The other waits of a move (`moves-wait`) also remain:
+
+- **While commits take about 1 s.** The fence, the destination's last batch, the handoff and the activation are four commits in a row, so a write could not meet 5 s.
+- **While a zone is down.** Every destination then lacks a voter, and a long copy would turn its catch-up into a snapshot; see [table-shipping](../table-shipping.md#degraded-destinations).

@@ -20,6 +20,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 var (
@@ -277,6 +278,15 @@ func TestWritesMeetTheirTimeoutWhenAllDisksSlowDownDuringATable(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The leader's disk is the first to be slow, so it leaves. Its successor must ingest the table before it serves.
+func TestKnownIssueTableDelaysANewLeaderOnSlowDisks(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		delay := cutOverOnSlowDisks(r, tableStep, true, slowdownStart{operationCount: 50})
+		isLate := delay >= maxSlowWriteDelay && delay < 15*time.Second
+		knownissue.ExpectIntermittentFailure(t, "move-on-slow-disks", isLate, delay < maxSlowWriteDelay)
+	})
 }
 
 func TestSmallSpanMovesWithoutATable(t *testing.T) {
