@@ -33,7 +33,7 @@ One run showed it directly. A stall left a backlog of 1 s, which caused 10 s of 
 | Change | Reason |
 |---|---|
 | **The split gets 80% only after 2% of the calls have failed for 3 s while it yielded, and only for 6 s.** Clients already report their results | Failures end with the deficit. Delays and refusals outlast it |
-| Otherwise its share grows step by step, and a backlog halves it. During one it is 0.5% | A jump to 60% caused half of the backlog that a queue holds |
+| Otherwise its share grows step by step, and falls to 0.5% in a backlog | A jump to 60% caused half of the backlog that a queue holds |
 | A rewritten byte is charged eight times a copied one, instead of twice | At a charged 2%, the transfer also raised the garbage collection by about 5% of the core |
 | New garbage [enters its final stream](split-never-catches-feed.md) | A slow split had more to transfer |
 | [A backlog spreads evenly over the clients](backlog-fails-unlucky-clients.md) | Calls failed while the median waited 0.4 s |
@@ -64,6 +64,32 @@ In the last two, every failure came while the split had under 2%. The closed loo
 | No split at 80% | 0; 0; 0 | | 0; 0; 0 | |
 
 The runs without a handoff kept no logs. In the candidate's, both regions had a call of about 3 s, so a stall of the shared disk may have moved their leaders and restarted the preparation. That is a guess.
+
+## All operations, on the idle machine
+
+Three regions ran at once on one disk, at 1dbc8ab8. The saturation rate is that of 25 s, or of 30 s for the automatic split. The rebuild, the restart and the drain had
+4 nodes at 65%, and 7 at 80%, since three of four nodes cannot carry 80%. A run was cut off after 140 or 178 s, which "no result" marks.
+
+| Failed calls | 65% | 80% |
+|---|---|---|
+| No operation | 0; 0; 0 | 0; 0; 0 |
+| Move, manual split, merge, rebuild and rolling restart, each | 0; 0; 0 | 0; 0; 0 |
+| Drain | 0; no result; no result | No result; 0; 0 |
+| Automatic split | 0; 0; no result | **217,879**; no result; no result |
+| Its first handoff, s | 27; 42; none in about 80 | 72; none in about 115, twice |
+
+**So the automatic split still misses its requirement at 80%.** The cause of that run was not measured, and it had no control at its rate. Its failures ended at second 59, just after the first copy began.
+It differed from the earlier runs in three ways: the other regions loaded the disk far more, the saturation rate covered 30 s instead of 40, and a backlog only halved the share with which the split resumed.
+That last rule was meant to shorten the split, and showed no gain. It was removed again, so a backlog lowers the share as in the runs without a failure. **The final combination of rules was not measured.**
+
+## A real overload
+
+`-events split -hot-cell-rate 85000`, locally, one run each on shared cores. The generators lagged in both, most with the old rules.
+
+| | Old rules | New rules |
+|---|---|---|
+| First and last handoff, s | 22; 58 | 45; 101 |
+| Failed calls | 856,110 | 1,120,199 |
 
 **Cost.** Near saturation the relief takes about twice as long, and calls take up to 0.7 s meanwhile. A real overload is recognized only once it fails calls.
 

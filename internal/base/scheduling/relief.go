@@ -8,11 +8,12 @@ import (
 // See journal/bugs/split-near-saturation.md.
 const (
 	// The share of ReliefWork starts at initialReliefShare. With each sample it grows by fastShareStep up to an excess
-	// delay of smallReliefDelay, and by slowShareStep up to maxReliefDelay. Each backlog beyond that halves it.
+	// delay of smallReliefDelay, and by slowShareStep up to maxReliefDelay. Beyond that it shrinks by shareFactor.
 	initialReliefShare = 0.1
 	maxReliefShare     = 0.6
 	fastShareStep      = 0.02
 	slowShareStep      = 0.003
+	shareFactor        = 0.6
 	smallReliefDelay   = 25 * time.Millisecond
 	maxReliefDelay     = 200 * time.Millisecond
 
@@ -91,9 +92,8 @@ func (c *reliefController) addSample(sample reliefSample, now time.Time) {
 		return
 	}
 	switch c.lastActiveTime = now; {
-	case c.hasBacklog && !hadBacklog:
-		c.share /= 2
 	case c.hasBacklog:
+		c.share = max(c.share*shareFactor, c.backlogShare)
 	case sample.excessDelay > smallReliefDelay:
 		c.share = min(c.share+slowShareStep, maxReliefShare)
 	default:
