@@ -38,8 +38,7 @@ type Partitions struct {
 
 	// termStartTime is when the leader began to serve.
 	termStartTime time.Time
-	// merging is the record of a proposed merge, whose clock applies to the mutations that are proposed behind it.
-	merging atomic.Pointer[ownership.Record]
+	merging       mergePredictions
 
 	// transferSlot is full while a split is prepared or garbage is transferred, which would abandon a preparation.
 	transferSlot chan struct{}
@@ -217,8 +216,8 @@ func (p *Partitions) canResumeSplit(boundary routing.Position) bool {
 func (p *Partitions) Merge(ctx context.Context, boundary routing.Position) error {
 	defer p.requestMaintenance(boundary)
 	historyID := ownership.NewHistoryID()
-	if merged := p.predictMerge(boundary, historyID); merged != nil && p.merging.CompareAndSwap(nil, merged) {
-		defer p.merging.Store(nil)
+	if merged := p.predictMerge(boundary, historyID); merged != nil {
+		defer p.merging.addRecord(merged)()
 	}
 	return p.execute(ctx, boundary, func(transaction kv.Transaction, e *entry, _ index.Scope) error {
 		next, err := e.state.Merge(boundary, p.getReleasedTime(), historyID)

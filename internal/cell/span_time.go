@@ -38,8 +38,7 @@ func (d AttemptDeadline) permitsExecution(clock ClockID, spanTime time.Duration)
 // its time binds only attempts that name this clock.
 func (l *Leader) refuseOtherClock(state *ownership.State, call *Call) bool {
 	record, refusal := state.FindOwned(call.getPosition()), errOutdatedAttempt
-	merged := l.Partitions.merging.Load()
-	if record != nil && merged != nil && merged.Span.Contains(call.getPosition()) {
+	if merged := l.Partitions.merging.findRecord(call.getPosition()); record != nil && merged != nil {
 		record = merged
 	}
 	switch {

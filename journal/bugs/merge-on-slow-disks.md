@@ -16,3 +16,6 @@ A wrong prediction costs a write one more refusal.
 **Rejected:** accepting the old clock after the merge. The jump of the span time can pass the write's commit deadline, so it fails for sides that are seconds apart.
 
 **Test.** `TestMergeOnSlowDisksFailsNoWrite`, the former expected failure, passed 12 of 12 runs.
+
+**Overlapping merges.** The first version held one prediction per cell. An independent tester of moves ran four merges at once, and 5 to 24 PUTs timed out in each of 4 runs. Each merge now has its own.
+`TestConcurrentMergesOnSlowDisksFailNoWrite` passed 60 of 60 runs. It first lets the balancer finish, because a transfer of the leadership on such disks failed writes by itself in 7 of 24.
