@@ -13,6 +13,9 @@ import (
 // maxSummedBucketCount bounds the split buckets of a page whose partitions are called at one time.
 const maxSummedBucketCount = 4
 
+// maxScanPageSize is below the 4 MiB that a gRPC client accepts by default.
+const maxScanPageSize = 3 << 20
+
 func needsUsageSum(bucket *cellindexv1.ScannedBucket) bool { return bucket.NeedsUsageSum }
 
 // addSplitUsages completes a page of ScanBuckets. It drops a split bucket that has been deleted since.
@@ -36,7 +39,20 @@ func (c *Client) addSplitUsages(
 		return nil, err
 	}
 	page.Buckets = slices.DeleteFunc(page.Buckets, needsUsageSum)
+	limitScanPage(page, c.getMap().Hasher())
 	return page.Envelope(), nil
+}
+
+// limitScanPage ends page before the bucket with which it would exceed maxScanPageSize, unless that is the first.
+func limitScanPage(page *cellindexv1.ScanBucketsResponse, hasher routing.Hasher) {
+	size := 0
+	for index, bucket := range page.Buckets {
+		if size += bucket.SizeVT(); size > maxScanPageSize && index > 0 {
+			key := hasher.Key(bucket.Account, bucket.Name)
+			page.Buckets, page.NextCursor = page.Buckets[:index], key[:]
+			return
+		}
+	}
 }
 
 // startsInsideBucket reports whether request, which may be nil, is a valid first page of a span with a start key.

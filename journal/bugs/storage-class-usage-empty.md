@@ -25,3 +25,6 @@ cannot hold them all, so that would need pages in the API, which were not built.
 
 **Tests.** `class_rows_test.go` in `internal/cell/index` compares the classes with a listing during the count, and after splits, merges, repairs, imports, restores and an upgrade.
 The test of that name in the simulation shows that leaders start the count.
+
+**A regression of this fix.** An independent tester of it gave three partitions 700 classes of 2 KiB each. Their sum made a page of `ScanBuckets` exceed gRPC's default of 4 MiB, so the scan never reached
+later accounts. The limit of 1,000 now applies to the sum, and a page ends at 3 MiB. The test is `TestScanPageOfSplitBucketsWithManyClassesStaysBounded`.

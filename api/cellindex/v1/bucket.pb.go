@@ -1383,7 +1383,7 @@ type GetBucketUsageResponse struct {
 	// add up the partitions.
 	Partition *KeyRange `protobuf:"bytes,11,opt,name=partition,proto3" json:"partition,omitempty"`
 	// The share of each storage class that has versions, sorted by name. It is empty while it is unknown: while the
-	// classes are being counted, as after an upgrade, and while a partition has more than 1,000.
+	// classes are being counted, as after an upgrade, and while the bucket has more than 1,000.
 	StorageClasses []*StorageClassUsage `protobuf:"bytes,12,rep,name=storage_classes,json=storageClasses,proto3" json:"storage_classes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

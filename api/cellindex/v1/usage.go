@@ -8,6 +8,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
+// MaxStorageClassCount bounds GetBucketUsageResponse.StorageClasses, which is empty for a bucket with more.
+const MaxStorageClassCount = 1000
+
 // LacksStorageClasses reports whether the versions' division by storage class is unknown.
 func (m *GetBucketUsageResponse) LacksStorageClasses() bool {
 	return len(m.GetStorageClasses()) == 0 && m.GetObjectCount()+m.GetNoncurrentVersionCount() > 0
@@ -29,6 +32,9 @@ func (m *GetBucketUsageResponse) AddPartition(other *GetBucketUsageResponse) {
 			m.StorageClasses = slices.Insert(m.StorageClasses, index, empty)
 		}
 		addCounts(m.StorageClasses[index], added)
+	}
+	if len(m.StorageClasses) > MaxStorageClassCount {
+		m.StorageClasses = nil
 	}
 }
 
