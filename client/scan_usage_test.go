@@ -26,7 +26,8 @@ func TestScanPageOfSplitBucketsWithManyClassesStaysBounded(t *testing.T) {
 	sum.AddPartition(newUsageWithClasses("b", 500))
 	require.Len(t, sum.StorageClasses, cellindexv1.MaxStorageClassCount)
 
-	var hasher routing.Hasher
+	hasher, err := routing.NewHasher(make([]byte, 16), 1)
+	require.NoError(t, err)
 	page := &cellindexv1.ScanBucketsResponse{Buckets: []*cellindexv1.ScannedBucket{
 		{Account: "acme", Name: "first", Usage: sum}, {Account: "acme", Name: "second", Usage: sum},
 	}}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
@@ -153,11 +154,11 @@ func (b *bucketWriter) countClassRows(maxRowCount int) error {
 	return nil
 }
 
-// listClassRows returns nil if there are more than maxPageSize, because a part of them would be a wrong division.
+// listClassRows returns nil beyond MaxStorageClassCount, because a part of them would be a wrong division.
 func (b *bucketReader) listClassRows() (list []classTotals, _ error) {
 	prefix := b.encodeClassRowPrefix()
 	err := kv.Scan(b.reader, kv.PrefixRange(prefix), func(storageKey, value []byte) error {
-		if len(list) == maxPageSize {
+		if len(list) == cellindexv1.MaxStorageClassCount {
 			list = nil
 			return kv.ErrStopScan
 		}
