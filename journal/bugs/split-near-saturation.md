@@ -1,6 +1,6 @@
 # An automatic split fails calls that its cell carries
 
-**Case:** `split-near-saturation`.
+**Case:** `split-near-saturation`. **Narrowed, and open at 80%.**
 
 **Found by** the developers, with `near-capacity`; see [split-relief](../split-relief.md) and [split-backlog](../split-backlog.md).
 
@@ -80,7 +80,10 @@ Three regions ran at once on one disk, at 1dbc8ab8. The saturation rate is that 
 
 **So the automatic split still misses its requirement at 80%.** The cause of that run was not measured, and it had no control at its rate. Its failures ended at second 59, just after the first copy began.
 It differed from the earlier runs in three ways: the other regions loaded the disk far more, the saturation rate covered 30 s instead of 40, and a backlog only halved the share with which the split resumed.
-That last rule was meant to shorten the split, and showed no gain. It was removed again, so a backlog lowers the share as in the runs without a failure. **The final combination of rules was not measured.**
+That last rule was meant to shorten the split, and showed no gain. It was removed again, so a backlog lowers the share as in the runs without a failure. 
+**The final rules have one local run, and it failed 284,293 calls** at 60,000 calls/s, which was 80% of the rate over 40 s. Its first handoff came after 123 s. It had no profile and no control.
+The guess is that the growing store lowers the capacity to that load within the two minutes of a yielding split, which then takes it for an overload. Next: a control of the same length,
+and a first move that starts before the other boundaries, which take most of the time.
 
 ## A real overload
 
