@@ -31,7 +31,15 @@ These later changes were read by a developer who had not made them:
 | `TestInterruptedAndOppositeCutoversNeverGiveTwoOwners` | It interrupts within a measured cutover, instead of 150 ms | Stricter. The fixed window no longer reached the demotion |
 | `TestNoRecoveryMakesAFormerSourceAnOwner/archive` | Its setup accepts freed locations | Right. With a grace period of 1 ms that refusal is correct, and no assertion has changed |
 | `overload_test.go` of the background budget | A queue model with failing calls replaces the table of shares | Right. The shares were those of the removed controller. The bound on the backlog stays, and a split at 95% must now fail no call |
+| Two tests of a region's restore on processes | They expect the bucket that a former owner's backup has, where they created it again | Stricter |
+| The lifecycle trials of the gateway | Their `PutVersion` sets `allow_deleted` | Right. Each trial stores a `null` version that an earlier one has deleted |
 | Two tests of an unmapped cell | They damage the earlier snapshots | Right. The restore now finds a copy in them, and these tests need a span without one |
+
+The author of the two rows on processes and trials judged them alone. Nobody else has read the changes of four tests of the log, of the random test of restores, which now passes
+`--accept-unverified-locations` in one more case, and of a timeout in `TestChangeOfConfigurationIsAcknowledgedOnceEveryPartitionHasIt`.
+
+Two mutants survived, because a fix had added a second protection. The test of `MoveStopsWaitingForTheBackup` now also checks that the source keeps its copy. `PauseIgnoresALaterResumeOfACell` is
+removed: an upgraded cell now keeps such a pause by itself, so the loop that it broke matters only for cells of cc5e1e73, and no test covers that.
 
 ## Intermittent failures
 

@@ -32,6 +32,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [blocked-leader-port](blocked-leader-port.md) | An open call stream delayed the transfer from a leader with a blocked port |
 | [blocked-log-stops-node](blocked-log-stops-node.md) | A node waited for the reader of its log |
 | [bucket-restore-no-fallback](bucket-restore-no-fallback.md) | A bucket restore did not avoid a damaged snapshot |
+| [burst-moves-all-leaders](burst-moves-all-leaders.md) | One burst of reads moved the leaders of all cells among equal disks |
 | [busy-client-slow-link](busy-client-slow-link.md) | A busy client never left a link without bandwidth |
 | [cancel-import-listing](cancel-import-listing.md) | `ListBuckets` omitted a bucket after a canceled import |
 | [canceled-cell-breaks-backup](canceled-cell-breaks-backup.md) | A canceled `cell add` failed every `backup verify` |
@@ -133,6 +134,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [flood-delays-neighbors](flood-delays-neighbors.md) | A flood delays the cell's other accounts |
 | [follower-outage-moves-control-leader](follower-outage-moves-control-leader.md) | A control follower's own outage made it the leader |
 | [follower-truncates-unshipped-log](follower-truncates-unshipped-log.md) | A follower dropped entries that the backup lacked |
+| [followers-never-retried](followers-never-retried.md) | After a peak, a client left its followers idle |
 | [foreign-node-registers](foreign-node-registers.md) | Nodes of a lost region registered with the restored one |
 | [foreign-rate-limit](foreign-rate-limit.md) | One account's rate limit failed another's calls |
 | [forged-overload-report](forged-overload-report.md) | A client could report another account as overloading |
@@ -174,6 +176,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [hold-hides-last-deletions](hold-hides-last-deletions.md) | A follower missed the last deletions of a deleted source |
 | [hot-bucket-below-capacity](hot-bucket-below-capacity.md) | A hot bucket on pinned cores |
 | [hot-leader-cannot-receive](hot-leader-cannot-receive.md) | A hot leader that cannot receive, repeated |
+| [hot-node-declines-leaders](hot-node-declines-leaders.md) | An evacuation ordered no transfer while the other voters declined |
 | [hung-control-leader](hung-control-leader.md) | A control leader that accepted no connection kept leading |
 | [hung-listener-keeps-leader](hung-listener-keeps-leader.md) | A leader whose address accepted connections and never answered kept its leadership |
 | [hung-slow-leader](hung-slow-leader.md) | A slow or distant leader that accepted no connection kept leading |
@@ -393,6 +396,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [rollback-after-upgrade](rollback-after-upgrade.md) | An earlier release ran a replica of a later protocol |
 | [rollback-under-previous-release](rollback-under-previous-release.md) | A rollback of the store was missed under a leader of the previous release |
 | [rollback-without-control-record](rollback-without-control-record.md) | A rollback of the store was missed without a record of the control cell |
+| [rolling-restart-near-capacity](rolling-restart-near-capacity.md) | Open: a rolling restart near capacity still fails calls |
 | [route-lookups](route-lookups.md) | A client with short timeouts never corrected its route |
 | [router-handshake-collapse](router-handshake-collapse.md) | Callers that connected together failed a router's other calls |
 | [router-healthz](router-healthz.md) | A router's `/healthz` needed a certificate |
@@ -414,6 +418,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [silence-after-an-answer](silence-after-an-answer.md) | A peer that was lost after an answer was never pinged again |
 | [skipped-incarnation](skipped-incarnation.md) | A recovery in a copy of the region made some times unrestorable |
 | [slow-clock-restores-wrong-state](slow-clock-restores-wrong-state.md) | After a recovery, a leader's slow clock made a restore return another state |
+| [slow-follower-holds-reads](slow-follower-holds-reads.md) | A slow replica in the client's zone held reads for seconds |
 | [slow-leader-link](slow-leader-link.md) | A leader with too little bandwidth kept leading |
 | [slow-network](slow-network.md) | Long round trips prevented elections |
 | [slow-network-status](slow-network-status.md) | `status` called a cell on a slow network unavailable |
@@ -443,6 +448,7 @@ list of the bugs that were known at 2a452cb. The [design journal](../README.md) 
 | [stalled-request-bodies](stalled-request-bodies.md) | Stalled requests held a server's budget |
 | [standby-record-encoding](standby-record-encoding.md) | An upgrade could not read the record of a bucket that had been a standby |
 | [start-recursion](start-recursion.md) | A callback that repeated a refused call |
+| [starved-follower-outage](starved-follower-outage.md) | Clients sent reads to the starved follower that their leader was waiting for |
 | [state-exchange-per-call](state-exchange-per-call.md) | Each call on a split bucket had its own exchange, with attempts of 1 s |
 | [status-window-too-short](status-window-too-short.md) | A backup status that omitted the start of the restore window |
 | [storage-class-usage-empty](storage-class-usage-empty.md) | A 33rd storage class ended the usage by class |

@@ -125,12 +125,17 @@ func (p restoreProbe) rollBackWithLaggingSurvivor() {
 }
 
 func TestRegionRestoreKeepsABucketWhoseDestinationCouldNotUploadForLong(t *testing.T) {
-	Run(t, separateCells, func(_ *testing.T, region *Region) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
 		p := startRestoreProbe(region, time.Hour)
 		p.putETag("moved")
 		acceptUploads := p.applyToVoters(p.destination, (*Machine).RefuseUploads)
 		p.startMove()
 		time.Sleep(11 * time.Minute) // This exceeds every timeout of a move.
+		// A restore could also find an earlier copy, but only until the source's snapshots expire.
+		listed, err := cellindexv1.NewMoveServiceClient(region.ConnectToControl()).ListMoves(t.Context(),
+			&cellindexv1.ListMovesRequest{})
+		require.NoError(t, err)
+		require.Equal(t, cellindexv1.Move_CUTTING_OVER, listed.Moves[0].State, "the source keeps its copy")
 		p.wipeRegion()
 		acceptUploads()
 		p.restoreRegion()

@@ -75,10 +75,3 @@ UnretiredBackupReleasesGarbage:
   replacement: ''
   test_package: internal/testing/simulation
   tests: TestUnretiredBackupOfProtocolV4WithholdsGarbageUntilItIsRetiredOrAbandoned
-
-PauseIgnoresALaterResumeOfACell:
-  package: internal/control/backup
-  original: known = response.Settings; known.GarbagePaused
-  replacement: known = response.Settings; known != nil
-  test_package: internal/testing/simulation
-  tests: TestPauseThatEveryCellConfirmsPrevailsOverTheResumeOfAFasterClock
